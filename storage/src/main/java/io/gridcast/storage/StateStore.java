@@ -46,9 +46,15 @@ public interface StateStore extends RowStore {
   /** Returns how many deleted keys scans have stepped over. It differs between replicas. */
   long getSkippedKeyCount();
 
+  /** Returns whether {@link #get} would find {@code key}, or its absence, in memory. */
+  default boolean isCached(byte[] key) {
+    return true;
+  }
+
   /**
    * Starts to load {@code keys} into the cache, in the background. Returns a condition that holds
-   * once that has ended. Groups take turns, and those that wait for a command go first.
+   * once that has ended. If it was found false, the store then wakes the ordering thread. Groups
+   * take turns, and those that wait for a command go first.
    */
   BooleanSupplier startPrefetch(List<byte[]> keys, boolean hasCommand);
 

@@ -107,7 +107,7 @@ public final class GroupQueue {
     this.listener = listener;
     batchLoader = new BatchLoader(context.getShard().getPorts().batchLog(), fetcher);
     chunkLoader = new BatchLoader(context.getShard().getPorts().batchLog(), fetcher);
-    prefetcher = new Prefetcher(context.getStore(), executor);
+    prefetcher = new Prefetcher(context.getStore(), executor::findDirectApplication);
     earlyPrefetchNanos =
         context.getShard().getPorts().clock().getAsLong() + EARLY_PREFETCH_DELAY_NANOS;
   }
@@ -253,8 +253,8 @@ public final class GroupQueue {
     }
     if (!executor.isWithinEntry()) {
       removeOldest(nowNanos);
-    } else if (oldest.prefetch == null && context.getStore().getMissCount() > missCount) {
-      startPrefetch(oldest); // Its other reads then overlap with the one that has missed.
+    } else if (context.getStore().getMissCount() > missCount) {
+      prefetchAfterMiss(oldest);
     }
     context.requestPoll();
     return true;
@@ -300,12 +300,24 @@ public final class GroupQueue {
       if (!needsPrefetch) {
         return;
       }
-      startPrefetch(next);
+      startPrefetch(next, false);
     }
   }
 
-  private void startPrefetch(Queued queued) {
-    queued.prefetch = prefetcher.startPrefetch(queued.entry, queued.requests, hasCommand());
+  /** The entry's other reads then overlap with the one that has missed. */
+  private void prefetchAfterMiss(Queued queued) {
+    if (queued.prefetch != null) {
+      if (!queued.prefetch.isPartial()) {
+        return;
+      }
+      prefetcher.releasePrefetch(queued.prefetch);
+    }
+    startPrefetch(queued, true);
+  }
+
+  private void startPrefetch(Queued queued, boolean hasMissed) {
+    queued.prefetch =
+        prefetcher.startPrefetch(queued.entry, queued.requests, hasCommand(), hasMissed);
   }
 
   private boolean loadContent(Queued queued, long nowNanos) {

@@ -2,8 +2,9 @@ package io.gridcast.replica.delivery;
 
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.replica.execution.Executor;
+import io.gridcast.replica.execution.Origin;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.ordering.RequestCosts;
 import io.gridcast.storage.StateStore;
@@ -14,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads what admitted requests and queued entries will read, on workers, while the state is not in
@@ -31,11 +34,19 @@ final class Prefetcher {
 
   private static final int MAX_CREDIT_KEYS = 4 * MAX_PENDING_KEYS;
 
-  /** The loads of one entry. The store wakes the ordering thread when they have ended. */
-  record Prefetch(int keyCount, BooleanSupplier isLoaded) {}
+  /**
+   * The loads of one entry. The store wakes the ordering thread when awaited ones have ended.
+   *
+   * @param isPartial whether an operation was not predicted, since its type has not missed lately
+   */
+  record Prefetch(int keyCount, boolean isPartial, BooleanSupplier isLoaded) {}
 
   private final StateStore store;
-  private final Executor executor;
+
+  /** Supplies null for an application that runs in a worker. */
+  private final Supplier<@Nullable StateMachine> directApplication;
+
+  private final OperationTypes types = new OperationTypes();
 
   /** The loads that began before their requests committed, the oldest first. */
   private final Map<Digest, Prefetch> earlyPrefetches = new LinkedHashMap<>();
@@ -46,9 +57,9 @@ final class Prefetcher {
   private long missCount;
   private long creditKeys;
 
-  Prefetcher(StateStore store, Executor executor) {
+  Prefetcher(StateStore store, Supplier<@Nullable StateMachine> directApplication) {
     this.store = store;
-    this.executor = executor;
+    this.directApplication = directApplication;
   }
 
   /** Returns whether {@link #startPrefetch} should be called for one more entry. */
@@ -66,32 +77,38 @@ final class Prefetcher {
     if (!needsEntry() || earlyPrefetches.containsKey(signed.digest()) || !tryLimitEarlyKeys()) {
       return;
     }
-    List<byte[]> keys = predictKeys(signed, logIndex, timestampMicros);
-    Prefetch prefetch = loadKeys(keys, RequestCosts.isCommand(signed));
+    List<byte[]> keys = new ArrayList<>();
+    boolean isPartial = addUncachedKeys(keys, signed, logIndex, timestampMicros, false);
+    Prefetch prefetch = loadKeys(keys, isPartial, RequestCosts.isCommand(signed));
     earlyPrefetches.put(signed.digest(), prefetch);
     earlyKeyCount += Math.max(1, prefetch.keyCount);
   }
 
-  Prefetch startPrefetch(LogEntry entry, List<SignedRequest> requests, boolean hasCommand) {
+  /** If a call of the entry {@code hasMissed}, its operations of all types are predicted. */
+  Prefetch startPrefetch(
+      LogEntry entry, List<SignedRequest> requests, boolean hasCommand, boolean hasMissed) {
     List<byte[]> keys = new ArrayList<>();
     List<Prefetch> parts = new ArrayList<>();
+    boolean isPartial = false;
     for (SignedRequest signed : requests) {
       Prefetch early = earlyPrefetches.remove(signed.digest());
-      if (early == null) {
-        keys.addAll(predictKeys(signed, entry.index(), entry.timestampMicros()));
+      earlyKeyCount -= early == null ? 0 : Math.max(1, early.keyCount);
+      if (early == null || (hasMissed && early.isPartial)) {
+        isPartial |=
+            addUncachedKeys(keys, signed, entry.index(), entry.timestampMicros(), hasMissed);
       } else {
-        earlyKeyCount -= Math.max(1, early.keyCount);
+        isPartial |= early.isPartial;
         parts.add(early);
       }
     }
-    parts.add(loadKeys(keys, hasCommand));
+    parts.add(loadKeys(keys, isPartial, hasCommand));
     int keyCount = 0;
     for (Prefetch part : parts) {
       keyCount += part.keyCount;
     }
     pendingEntryCount++;
     pendingKeyCount += keyCount;
-    return new Prefetch(keyCount, () -> areAllLoaded(parts));
+    return new Prefetch(keyCount, isPartial, () -> areAllLoaded(parts));
   }
 
   private static boolean areAllLoaded(List<Prefetch> parts) {
@@ -117,17 +134,48 @@ final class Prefetcher {
     return true;
   }
 
-  private List<byte[]> predictKeys(SignedRequest signed, long logIndex, long timestampMicros) {
-    StateMachine application = executor.findDirectApplication(); // A worker predicts for itself.
-    return application == null
-        ? List.of()
-        : ReadPredictor.predictKeys(application, logIndex, timestampMicros, signed);
+  /** Returns whether it has omitted an operation. Those of a command are always predicted. */
+  private boolean addUncachedKeys(
+      List<byte[]> keys,
+      SignedRequest signed,
+      long logIndex,
+      long timestampMicros,
+      boolean hasMissed) {
+    StateMachine application = directApplication.get();
+    if (application == null) {
+      return false; // A worker predicts for itself.
+    }
+    Origin origin = new Origin(logIndex, timestampMicros, 0, signed.request().getClient());
+    boolean isPartial = false;
+    for (Operation operation : signed.request().operations()) {
+      if (hasMissed) {
+        types.recordMiss(operation); // The block that has missed may be cached by now.
+      }
+      if (!types.needsPrediction(operation) && !RequestCosts.isCommand(signed)) {
+        isPartial = true;
+        continue;
+      }
+      int previousCount = keys.size();
+      List<byte[]> predictedKeys = ReadPredictor.predictKeys(application, origin, operation);
+      creditKeys -= Math.max(1, predictedKeys.size());
+      for (byte[] key : predictedKeys) {
+        if (keys.size() >= MAX_KEYS_PER_ENTRY) {
+          return isPartial;
+        } else if (!store.isCached(key)) {
+          keys.add(key);
+        }
+      }
+      if (keys.size() == previousCount) {
+        types.recordCached(operation);
+      } else {
+        types.recordMiss(operation);
+      }
+    }
+    return isPartial;
   }
 
-  private Prefetch loadKeys(List<byte[]> keys, boolean hasCommand) {
-    creditKeys -= Math.max(1, keys.size());
-    List<byte[]> firstKeys = keys.subList(0, Math.min(keys.size(), MAX_KEYS_PER_ENTRY));
-    return new Prefetch(firstKeys.size(), store.startPrefetch(firstKeys, hasCommand));
+  private Prefetch loadKeys(List<byte[]> keys, boolean isPartial, boolean hasCommand) {
+    return new Prefetch(keys.size(), isPartial, store.startPrefetch(keys, hasCommand));
   }
 
   /** Follows the application of the entry of {@code prefetch}. */

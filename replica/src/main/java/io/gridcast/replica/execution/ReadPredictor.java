@@ -5,10 +5,8 @@ import io.gridcast.api.Enrollment;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
-import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.OverwritingTransaction;
-import io.gridcast.protocol.SignedRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -43,17 +41,11 @@ public final class ReadPredictor {
 
   /** Returns keys of the store. Those that depend on stored values are missing. */
   public static List<byte[]> predictKeys(
-      StateMachine application, long logIndex, long timestampMicros, SignedRequest signed) {
-    List<byte[]> keys = new ArrayList<>();
-    Origin origin = new Origin(logIndex, timestampMicros, 0, signed.request().getClient());
-    for (Operation operation : signed.request().operations()) {
-      Call.Kind kind = Call.Kind.findFor(operation);
-      if (kind != null) {
-        keys.addAll(
-            predictKeys(application, Call.createUnqueued(kind, origin, operation.payload())));
-      }
-    }
-    return keys;
+      StateMachine application, Origin origin, Operation operation) {
+    Call.Kind kind = Call.Kind.findFor(operation);
+    return kind == null
+        ? List.of()
+        : predictKeys(application, Call.createUnqueued(kind, origin, operation.payload()));
   }
 
   public static List<byte[]> predictKeys(StateMachine application, Call call) {

@@ -168,19 +168,14 @@ final class LayeredRows implements RowStore {
     return skippedKeyCount;
   }
 
+  boolean isCached(byte[] key) {
+    return rowCache.containsKey(key) || memtable.get(key) != null || snapshot.isCached(key);
+  }
+
   BooleanSupplier startPrefetch(
       List<byte[]> keys, boolean hasCommand, ReadScheduler.GroupQueue readQueue) {
     Snapshot source = snapshot;
-    List<byte[]> uncachedKeys =
-        keys.stream()
-            .filter(
-                key ->
-                    !rowCache.containsKey(key)
-                        && memtable.get(key) == null
-                        && !source.isCached(key))
-            .toList();
-    return readQueue.startReads(
-        uncachedKeys, hasCommand, key -> tryLoad(() -> source.prefetchKey(key)));
+    return readQueue.startReads(keys, hasCommand, key -> tryLoad(() -> source.prefetchKey(key)));
   }
 
   @Override

@@ -104,6 +104,11 @@ public final class LsmStateStore implements StateStore {
   }
 
   @Override
+  public boolean isCached(byte[] key) {
+    return getRows().isCached(key);
+  }
+
+  @Override
   public BooleanSupplier startPrefetch(List<byte[]> keys, boolean hasCommand) {
     return getRows().startPrefetch(keys, hasCommand, readQueue);
   }

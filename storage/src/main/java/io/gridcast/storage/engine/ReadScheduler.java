@@ -63,19 +63,14 @@ public final class ReadScheduler {
       return hasFinishedRead.get() && hasFinishedRead.getAndSet(false);
     }
 
-    /**
-     * Runs {@code read} for each key, and then wakes the ordering thread. Returns a condition that
-     * holds from then on.
-     */
+    /** Runs {@code read} for each key, and returns a condition that holds from then on. */
     BooleanSupplier startReads(List<byte[]> keys, boolean hasCommand, Consumer<byte[]> read) {
-      AtomicInteger remainingCount = new AtomicInteger(keys.size());
+      Completion completion = new Completion(keys.size());
       for (byte[] key : keys) {
         reads.add(
             () -> {
               read.accept(key);
-              if (remainingCount.decrementAndGet() == 0) {
-                wakeOrdering.run();
-              }
+              completion.finishRead();
             });
       }
       int readCount = keys.size();
@@ -88,7 +83,32 @@ public final class ReadScheduler {
       for (int task = 0; task < taskCount; task++) {
         startTask((readCount + task) / taskCount);
       }
-      return () -> remainingCount.get() == 0;
+      return completion;
+    }
+  }
+
+  /**
+   * Wakes the ordering thread only if that has found it false. Most reads end before their request
+   * commits, and each wake-up would cost a round.
+   */
+  private final class Completion implements BooleanSupplier {
+    private final AtomicInteger remainingCount;
+    private volatile boolean isAwaited;
+
+    Completion(int readCount) {
+      remainingCount = new AtomicInteger(readCount);
+    }
+
+    @Override
+    public boolean getAsBoolean() {
+      isAwaited = true; // Before the test, so that a read which ends after the test sees it.
+      return remainingCount.get() == 0;
+    }
+
+    void finishRead() {
+      if (remainingCount.decrementAndGet() == 0 && isAwaited) {
+        wakeOrdering.run();
+      }
     }
   }
 

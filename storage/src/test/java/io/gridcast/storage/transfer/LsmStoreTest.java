@@ -238,12 +238,13 @@ class LsmStoreTest {
     putRows(1000, 1, 900);
     checkpointAndCompact();
     List<byte[]> keys = List.of(createKey(5), createKey(500), createKey(1000));
+    assertThat(keys).noneMatch(store::isCached);
     cluster.runUntil(store.startPrefetch(keys, false));
     long readCount = store.getDeviceReadCount();
     assertThat(readCount).isEqualTo(4);
     assertThat(keys).allMatch(key -> store.get(key) != null);
     assertThat(store.getDeviceReadCount()).isEqualTo(readCount);
-    assertThat(store.startPrefetch(keys, false).getAsBoolean()).isTrue();
+    assertThat(keys).allMatch(store::isCached);
   }
 
   @Test

@@ -45,7 +45,8 @@ public final class RowServer {
   public WorkerMessages.@Nullable Rows answerRead(WorkerMessages.Read read) {
     WorkerMessages.Rows answer = reader.tryRead(() -> readRows(read));
     if (answer == null && read.isPrefetch()) {
-      store.startPrefetch(read.keys(), false); // In parallel, while the worker makes its calls.
+      // In parallel, while the worker makes its calls.
+      store.startPrefetch(read.keys().stream().filter(key -> !store.isCached(key)).toList(), false);
       return new WorkerMessages.Rows(false, List.of(), read.fromKey());
     }
     return answer;
