@@ -29,7 +29,7 @@ A fourth, of b3430164, refused 4,699 and accepted none. The example's [repeated 
 
 ## An extension through a rolling upgrade from 0.4.0
 
-`experiments/finds/core/history/run-upgrade --application extension` upgrades one host at a time under load, and rolls the new image out beside a pause and power failures.
+`reproductions/core/history/run-upgrade --application extension` upgrades one host at a time under load, and rolls the new image out beside a pause and power failures.
 An earlier run had 14 violations while its rollout was halted. 6 were bugs of 0.4.0. The other 8 were never traced, and its history is lost. These runs had 2 groups in 2 shards, no hostile host, and 40 or 200 calls/s:
 
 | seed | calls | result |

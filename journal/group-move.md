@@ -81,7 +81,7 @@ and returned to no shard. The audit found no violation in their 39,981 calls.
 
 ## Moves with random kills
 
-`experiments/finds/core/history/run --moves N` ran 150 moves of 3 groups between 2 shards, each shard with 2 hostile members. `--attacks` added `LATE_VOTE` and `REPLAY_ORDERS`.
+`reproductions/core/history/run --moves N` ran 150 moves of 3 groups between 2 shards, each shard with 2 hostile members. `--attacks` added `LATE_VOTE` and `REPLAY_ORDERS`.
 The first needs an accomplice among the clients, so it acts only in the simulator. Other work kept the load average at 90 to 300, so the times say nothing.
 
 | seed | `--rates`, `--rebuild-interval` | moves | kills of the command, source, target, all hosts | calls | lies | violations |

@@ -412,7 +412,7 @@ A further 1,000 seeds passed. The lies were rare because a bug of the harness cr
 
 ## Runs of a9588cd6
 
-An independent tester (a model) extended the [history check](../experiments/finds/core/history/README.md), and ran it with 2 hostile hosts unless stated.
+An independent tester (a model) extended the [history check](../reproductions/core/history/README.md), and ran it with 2 hostile hosts unless stated.
 Latency was not judged: the load average was over 130.
 
 | seed | workload and faults | calls | faults | lies | verdict |
@@ -452,7 +452,7 @@ It then detected all 63. `run-branches` passed seed 210, without a hostile host,
 
 ## The reproductions of 0.4.0, repeated
 
-All 67 scripts that show a bug of 0.4.0 ran once at `6a14ed06`, on real cells of one machine with a load average of 70 to 170. 64 held. The other three hold at `7c720f2e` as copies in `experiments/finds`:
+All 67 scripts that show a bug of 0.4.0 ran once at `6a14ed06`, on real cells of one machine with a load average of 70 to 170. 64 held. The other three hold at `7c720f2e` as copies in `reproductions`:
 
 | script | why it failed | change |
 | --- | --- | --- |

@@ -21,7 +21,7 @@ Independent testers (models) reported these from reading, or saw them once.
 | A `group add --cell C` that fails after it has marked an empty cell blocks backups with a copied bundle, and the advice does not help. | True, from reading, and not run. The refusal stays, since the command's offer may still commit, so withdrawing the marker could hide a group from a backup. The message now says to repeat `group add`, or to use `--groups`. |
 | Partial backups from before and after a restore make one cell count as two, so an old `fleet` retires a live cell's marker. | [Fixed](bugs/restore-keeps-lost-cell.md#one-cell-with-two-histories), with one case left. |
 | A stray file such as `._console-0.bundle` in `fleet/clients` is read as a bundle. | [Fixed](bugs/stray-file-is-read-as-bundle.md). |
-| A `restore` that is killed midway cannot be repeated. | No bug. `experiments/finds/operator/killed-restore` killed it 5 times on real hosts, also between two shards, and the repeat restored the rest. `BackupIT` kills it in a transfer. |
+| A `restore` that is killed midway cannot be repeated. | No bug. `reproductions/operator/killed-restore` killed it 5 times on real hosts, also between two shards, and the repeat restored the rest. `BackupIT` kills it in a transfer. |
 | The repeat of a killed `client add --console C --groups G` gives only G. | [Fixed](bugs/killed-add-drops-console-groups.md). |
 | `restore` of the same backup exits with 0 in groups that were written since. | True, and intended: `BackupIT` requires it. The repeat of an interrupted restore must pass the groups that it has finished, whose clients may have written. It changes nothing there, and prints `already_restored`. The manual's table implied a refusal, and is corrected. |
 | `init` does not create `clients/administrator-0.bundle`, which the manual says to copy. | True. The first command that needs the file creates it, and the manual now says so. |

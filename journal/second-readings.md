@@ -104,7 +104,7 @@ These 27 reproductions of bugs of 0.2.0 gave no valid verdict on 0.4.0. Each tes
 | `upgrade-first-pin` | `InitialShardTest`, `ReleasedBundlesTest.bundlesGetTheHostsImageWhicheverJarWasBuiltLast` | the converted image |
 | `upgrade-moved-bundles` | `ReleasedBundlesTest.rostersListClientsWhoseBundlesWereMoved` | their roster entries |
 | `upgrade-forgets-revocation` | `ReleasedBundlesTest.rostersKeepRevocationsWhoseBundlesWereDeleted` | the revoked generations |
-| `thin-link-never-connects` | its copy in `experiments/finds/thin-link`; `RetryLoadTest.pacesDialsThatTimeOutAndConnectsSoonAfterwards` \* | 5 of 5 clients; they were ready within 45 s |
+| `thin-link-never-connects` | its copy in `reproductions/thin-link`; `RetryLoadTest.pacesDialsThatTimeOutAndConnectsSoonAfterwards` \* | 5 of 5 clients; they were ready within 45 s |
 | `thin-link-large-alarms-stall` | its copy there; `RetryLoadTest.fetchesNoEventAgainWhenLeaseReturnsOverTheSameLinks` | all alarms; they took 27 to 29 s |
 | `d12-repeated-order-wipes-successor` | `RebuildTest.repeatedOrderFollowsTheRebuildThatIsUnderWay`; `quorum/repeated-order-follows-rebuild` | one rebuild for 6 orders |
 | `one-client-fills-group` | `StateQuotaTest.keepsTheReservesOnTopOfTheOtherSendersRoom` | another sender's write |

@@ -22,4 +22,4 @@ The image built last may never have been pinned, or lack the extension.
 **Cost.** `format` needs an option after a rollout, which replaces the pin and the restart. Pins remain per cell, so a cell that is installed and then left out of a rollout keeps its image, with or without groups.
 An `init` that cannot ask the groups, from a copy that never built the pinned image, [still gave the first one](old-fleet-adds-cell-without-extension.md).
 
-**Tests.** `InitialImagesTest` and `GridcastCommandTest.formatRefusesToGuessBetweenApplications`. `experiments/finds/operator/added-cell-lacks-pinned-image` covers the question to the groups.
+**Tests.** `InitialImagesTest` and `GridcastCommandTest.formatRefusesToGuessBetweenApplications`. `reproductions/operator/added-cell-lacks-pinned-image` covers the question to the groups.

@@ -1,6 +1,6 @@
 # An address change published another host's wormhole key
 
-**Found by** an independent tester (a model): `experiments/finds/operator/address-change-publishes-wormhole-key`.
+**Found by** an independent tester (a model): `reproductions/operator/address-change-publishes-wormhole-key`.
 
 **How it showed.** After `key rotate --host`, and before the files were copied, `init` changed another host's address. The cell committed the new key, and its host exited at the next restart.
 

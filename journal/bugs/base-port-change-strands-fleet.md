@@ -1,6 +1,6 @@
 # A new `base_port` for a cell left `fleet` without access to it
 
-**Found by** an independent tester (a model): `experiments/finds/operator/base-port-change-strands-fleet`.
+**Found by** an independent tester (a model): `reproductions/operator/base-port-change-strands-fleet`.
 
 **How it showed.** `init` changed the port of all 7 running hosts. It rewrote `fleet` and its bundles, and then failed. `client revoke` no longer reached the cell, and a host with the new inventory did not start.
 
@@ -28,12 +28,12 @@
 
 ## An older copy of `fleet`
 
-An independent tester (a model) found that the same cause disabled every other copy of `fleet`: `experiments/finds/operator/base-port-change-disables-older-fleet`.
+An independent tester (a model) found that the same cause disabled every other copy of `fleet`: `reproductions/operator/base-port-change-disables-older-fleet`.
 With the fix above, such a copy works, but its `init` would have undone the new port. Another tester showed that with `old-fleet-undoes-port-change`, which now holds. `init` refuses it, as it does for an address. The test is `ClientListTest.initKeepsAnAddressThatAnotherCopyHasChanged`.
 
 ## Changes without restarts
 
-**Found by** the same tester: `experiments/finds/operator/successive-port-changes-strand-fleet`. Five runs of `init`, each for one host and without its restart, left `fleet` without access again.
+**Found by** the same tester: `reproductions/operator/successive-port-changes-strand-fleet`. Five runs of `init`, each for one host and without its restart, left `fleet` without access again.
 
 **Cause.** The check counted the placement's addresses, at which the hosts of earlier changes did not listen yet.
 

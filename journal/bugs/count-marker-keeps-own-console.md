@@ -1,6 +1,6 @@
 # `init` left valid a console that its own directory had issued
 
-**Found by** an independent tester (a model): `experiments/finds/operator/count-marker-keeps-own-console`. [An earlier fix](init-keeps-removed-console.md) caused it.
+**Found by** an independent tester (a model): `reproductions/operator/count-marker-keeps-own-console`. [An earlier fix](init-keeps-removed-console.md) caused it.
 
 **How it showed.** One copy of `fleet` changed `consoles` to 4 and back to 3, while another raised it to 5. Once the first one's marker had arrived, `init` with 3 in the second exited with 0, and left consoles 3 and 4 valid.
 

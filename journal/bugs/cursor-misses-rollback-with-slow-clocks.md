@@ -1,6 +1,6 @@
 # After a rollback under slow clocks, a withdrawn cursor skipped alarms
 
-Found by an independent tester (a model): `experiments/finds/core/cursor-misses-rollback-with-slow-clocks`. Fixed, at first without the cases under "Not covered".
+Found by an independent tester (a model): `reproductions/core/cursor-misses-rollback-with-slow-clocks`. Fixed, at first without the cases under "Not covered".
 
 **Symptom.** Copies of all hosts' `state` were put back, with wall clocks 600 s behind. `watch --cursor` continued after a withdrawn event, and skipped 3 new alarms without a `gap`.
 

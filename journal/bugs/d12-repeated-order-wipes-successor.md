@@ -15,4 +15,4 @@ pinned, or after 16 × T_D.
 `RolloutTest.repeatedOrderReplacesAJoinerOnAnOutdatedImage`.
 
 **A false report.** The original script still showed several wipes on 0.4.0. It lets each rebuild end between two commands, and the next command then rightly orders a new one.
-Its replacement, `experiments/finds/quorum/repeated-order-follows-rebuild`, blocks the wipe until 4 orders have timed out. It counted 4 wipes on `abfde75`, without the `rebuild_deadline_s` that this release lacks, and 1 on 0.4.0 and since.
+Its replacement, `reproductions/quorum/repeated-order-follows-rebuild`, blocks the wipe until 4 orders have timed out. It counted 4 wipes on `abfde75`, without the `rebuild_deadline_s` that this release lacks, and 1 on 0.4.0 and since.

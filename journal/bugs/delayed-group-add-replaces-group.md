@@ -15,7 +15,7 @@ An id without the clock makes two additions equal, and has the same problem afte
 
 **Limit.** The order of ids relies on the administrators' clocks.
 
-**Tests.** `CellPlacementsTest.delayedAdditionReplacesNoGroup`, and `experiments/finds/operator/delayed-group-add-replaces-group`.
+**Tests.** `CellPlacementsTest.delayedAdditionReplacesNoGroup`, and `reproductions/operator/delayed-group-add-replaces-group`.
 
 ## Two commands in one cell
 

@@ -11,4 +11,4 @@
 **Cost.** The example stores a time and a count for each feeder that has had a fault. If a connection needs over 60 s to settle, the upstream breaker opens although the breaker is open. That is the safe side.
 
 **Test.** In `FeederExtensionTest`: `positionThatIsNotTopicalSinceBeforeTheFaultDoesNotDelayTheUpstreamBreaker` and `upstreamBreakerOpensIfTheBreakersReportsStayNotTopical`. Both failed before.
-The script of this name is in `experiments/finds/fixes-of-clients`.
+The script of this name is in `reproductions/fixes-of-clients`.

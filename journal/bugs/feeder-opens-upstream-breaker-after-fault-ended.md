@@ -16,4 +16,4 @@ Once the signal is topical, the timer ends in `fault_unconfirmed`: the lockout h
 **By design.** If the outstation buffers no events, the next gateway shows only a closed breaker after a fault pulse. That is also what a stuck breaker shows, so the upstream breaker opens.
 
 **Test.** In `FeederExtensionTest`, these failed before: `breakerThatIsClosedAgainAfterTheFaultHasNotFailed` and `lateGatewayGetsNoCommandForTheBreaker`.
-The script of this name is in `experiments/finds/clients`. `feeder-scenarios` there has both bugs' scenarios, and the tester's others.
+The script of this name is in `reproductions/clients`. `feeder-scenarios` there has both bugs' scenarios, and the tester's others.

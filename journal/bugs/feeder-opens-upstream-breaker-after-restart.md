@@ -15,4 +15,4 @@ The timer now continues the isolation in that case, and `isolationContinuesIfThe
 **Cost.** If the outstation itself marks both points NT, the upstream breaker opens after 60 s, not 5 s. [Some takeovers](feeder-opens-upstream-breaker-at-takeover.md) needed another fix.
 
 **Test.** In `FeederExtensionTest`: `upstreamBreakerWaitsForTheNextGatewaysPosition` and `upstreamBreakerOpensIfTheNextGatewayFindsTheBreakerClosed`. Both failed before.
-The script of this name is in `experiments/finds/clients`.
+The script of this name is in `reproductions/clients`.

@@ -1,6 +1,6 @@
 # The feeder example opened the upstream breaker at a takeover
 
-**Found by.** An independent tester (a model), on 7 hosts, who tried [the last fix](feeder-opens-upstream-breaker-after-restart.md). The script of this name is in `experiments/finds/clients`.
+**Found by.** An independent tester (a model), on 7 hosts, who tried [the last fix](feeder-opens-upstream-breaker-after-restart.md). The script of this name is in `reproductions/clients`.
 
 | how it showed | now, on 7 hosts |
 | --- | --- |

@@ -15,4 +15,4 @@ It reads them with the new `GridView.listStoppedCommands`, which also lists expi
 Keeping stopped commands in that list would have made existing interlocks wait for them.
 
 **Test.** In `FeederExtensionTest`, these failed before: `cancelledUpstreamCommandIsNotRepeatedAfterItsClaim`, `cancelledUpstreamCommandIsNotRepeatedWithoutAClaim` and `upstreamCommandThatIsCancelledAfterTheLastTimeoutIsNotRepeated`.
-`upstreamCommandThatIsCancelledJustBeforeItsExpiryIsNotRepeated` failed after the first fix. `ExtensionViewTest.cancellationIsVisibleAfterTheExpiry`, the former expected failure, now calls the new method. The script of this name is in `experiments/finds/clients`.
+`upstreamCommandThatIsCancelledJustBeforeItsExpiryIsNotRepeated` failed after the first fix. `ExtensionViewTest.cancellationIsVisibleAfterTheExpiry`, the former expected failure, now calls the new method. The script of this name is in `reproductions/clients`.

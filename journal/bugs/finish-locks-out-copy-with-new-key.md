@@ -1,6 +1,6 @@
 # A copy of `fleet` from during an authority rotation was locked out for good
 
-**Found by** an independent tester (a model), on real hosts. The script of this name is in `experiments/finds/operator`.
+**Found by** an independent tester (a model), on real hosts. The script of this name is in `reproductions/operator`.
 
 **How it showed.** After `--finish` in the original, every command of a copy with the present `authority.key` timed out, so it could revoke nobody.
 

@@ -1,6 +1,6 @@
 # After `--finish --force`, locked-out clients were listed as active, and `init` signed their keys again
 
-**Found by** an independent tester (a model), on real hosts. The script of this name is in `experiments/finds/operator`.
+**Found by** an independent tester (a model), on real hosts. The script of this name is in `reproductions/operator`.
 
 **How it showed.** `client list` called a console `active` and `valid` whose access had ended. `init` then gave it a working bundle with the same private key, which a thief of `fleet` has.
 

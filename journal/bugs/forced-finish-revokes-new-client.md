@@ -1,6 +1,6 @@
 # `--finish --force` revoked the clients that `init` had added under the new authority key
 
-**Found by** an independent tester (a model), on real hosts. The script of this name is in `experiments/finds/operator`. It was a regression of [this fix](forced-finish-keeps-client-key.md), and never released.
+**Found by** an independent tester (a model), on real hosts. The script of this name is in `reproductions/operator`. It was a regression of [this fix](forced-finish-keeps-client-key.md), and never released.
 
 **How it showed.** A substation that `init` had added after step 1 was revoked, without a message. A plain `--finish` refused because of it.
 

@@ -8,5 +8,5 @@ Found by an independent tester (a model), on real hosts.
 
 **Fix and cost.** [An added group takes its base from the time of its founding.](restore-repeats-numbers-of-added-group.md)
 
-**Tests.** `FoundingTimeScenarioTest.additionGivesOnlyTheNewGroupABase`, which failed before. The script of this name in `experiments/finds/operator` failed before, and passes.
+**Tests.** `FoundingTimeScenarioTest.additionGivesOnlyTheNewGroupABase`, which failed before. The script of this name in `reproductions/operator` failed before, and passes.
 With `--paused` it shows [another cause](forced-start-repeats-numbers-of-paused-group.md).

@@ -1,6 +1,6 @@
 # After a forced start, a group whose move was paused repeats its numbers
 
-Found by an independent tester (a model), on real hosts: `experiments/finds/operator/forced-start-repeats-numbers-of-added-group --paused`.
+Found by an independent tester (a model), on real hosts: `reproductions/operator/forced-start-repeats-numbers-of-added-group --paused`.
 
 **Symptom.** The surviving hosts' state was from the pause of a move. After `cold-start --accept-data-loss` and a repeat of the move, an old number cleared a new tag, hid a new alarm and cancelled a new command.
 

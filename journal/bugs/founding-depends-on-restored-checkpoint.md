@@ -1,6 +1,6 @@
 # A new group's rows depended on the checkpoint from which its replica started
 
-Found by an independent tester (a model), on real hosts: `experiments/finds/core/founding-depends-on-restored-checkpoint`. The [founding from the log](stale-placement-founds-other-groups.md) caused it.
+Found by an independent tester (a model), on real hosts: `reproductions/core/founding-depends-on-restored-checkpoint`. The [founding from the log](stale-placement-founds-other-groups.md) caused it.
 
 **Symptom.** A new cell of several shards lost power between a shard's first checkpoint and its first `PLACEMENT` record. Correct replicas that started from different checkpoints then exited as diverged.
 

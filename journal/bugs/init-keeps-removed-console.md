@@ -1,6 +1,6 @@
 # `init` from an older copy left a removed console valid
 
-**Found by** an independent tester (a model): `experiments/finds/operator/init-keeps-removed-console`.
+**Found by** an independent tester (a model): `reproductions/operator/init-keeps-removed-console`.
 
 **How it showed.** `fleet` raised `consoles` from 1 to 3. An earlier copy then applied `consoles = 2`, and exited with 0, and console 2 still operated breakers. In reverse, a copy with a higher count revoked a console that had been removed and added again.
 

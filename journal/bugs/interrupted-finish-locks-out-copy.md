@@ -1,6 +1,6 @@
 # After an interrupted `--finish`, a copy of `fleet` could neither finish nor revoke
 
-**Found by** an independent tester (a model), on real hosts. The script of this name is in `experiments/finds/operator`.
+**Found by** an independent tester (a model), on real hosts. The script of this name is in `reproductions/operator`.
 
 **How it showed.** Each command of a copy with the new authority key failed with `the credential of administrator-0 with generation=0 is revoked`.
 

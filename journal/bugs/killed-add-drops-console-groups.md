@@ -1,6 +1,6 @@
 # The repeat of a killed `client add --groups` dropped a console's other groups
 
-**Found by** an independent tester (a model), from reading. The script of this name in `experiments/finds/operator` shows it on real hosts.
+**Found by** an independent tester (a model), from reading. The script of this name in `reproductions/operator` shows it on real hosts.
 
 **How it showed.** `client add --console 0 --groups 0`, for a console with groups 0 and 1, was killed between the revocation and the new bundle. Its repeat exited with 0, and gave only group 0.
 

@@ -1,6 +1,6 @@
 # Exits on a disk with a few free inodes counted as crashes
 
-**Found by.** An independent tester (a model), on real hosts: `experiments/finds/fixes-of-disks/last-inodes-make-suspects`.
+**Found by.** An independent tester (a model), on real hosts: `reproductions/fixes-of-disks/last-inodes-make-suspects`.
 
 **How it showed.** With 1 to 4 free inodes on each disk, exits with ENOSPC were `DOWN:CRASHED`. Up to 6 slots raised `crash_loop`, and a correct slot was excluded and rebuilt. No data was lost.
 

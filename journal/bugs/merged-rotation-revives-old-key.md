@@ -14,4 +14,4 @@ With one rotation in each, the first was dropped unnoticed.
 
 **Cost.** One new file in `fleet`. The manual's order, to copy the files before the next rotation, is now enforced.
 
-**Tests.** `CellPlacementsTest.keepsTheWormholeKeysOfTwoDirectories` and the three tests after it, and `experiments/finds/operator/merged-rotation-revives-old-key`.
+**Tests.** `CellPlacementsTest.keepsTheWormholeKeysOfTwoDirectories` and the three tests after it, and `reproductions/operator/merged-rotation-revives-old-key`.

@@ -1,6 +1,6 @@
 # A disk without inodes stopped its replicas, and raised no alarm
 
-Found by an independent tester (a model), on real hosts: `experiments/finds/core/missing-inodes-raise-no-alarm`.
+Found by an independent tester (a model), on real hosts: `reproductions/core/missing-inodes-raise-no-alarm`.
 
 **Symptom.** With all 7 disks out of inodes, a shard was down for 55 s while `status` listed no alarm.
 

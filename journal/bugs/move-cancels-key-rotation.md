@@ -12,6 +12,6 @@ The next online command in `fleet` applies the key to the cell's placement, and 
 
 **Rejected.** Publishing the key from `fleet`: it cannot know whether the host has the private one.
 
-**Cost.** The old key stays valid until the second copy. The tester's script expected no second copy, so the one in `experiments/finds/operator` makes it if the command says so.
+**Cost.** The old key stays valid until the second copy. The tester's script expected no second copy, so the one in `reproductions/operator` makes it if the command says so.
 
 **Tests.** `HostPlacementTest.keepsItsKeyAndTheMoveAgainstAnOutdatedRotation`, and `CellPlacementsTest.keepsAnUnpublishedWormholeKeyThroughAnotherDirectorysChange`.

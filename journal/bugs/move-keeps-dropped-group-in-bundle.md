@@ -1,6 +1,6 @@
 # The administrator's bundle kept a dropped group in the wrong cell
 
-**Found by** an independent tester (a model): `experiments/finds/clients/move-keeps-dropped-group-in-bundle`.
+**Found by** an independent tester (a model): `reproductions/clients/move-keeps-dropped-group-in-bundle`.
 
 **How it showed.** A copy of `fleet` had an interrupted `group add`, and another cell then got that number. After a `group move` in the copy, `client list`, `client revoke` and `backup` failed there for good.
 

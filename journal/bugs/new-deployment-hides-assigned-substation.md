@@ -1,6 +1,6 @@
 # A restore with new keys hid the points and tags of an assigned substation
 
-**Found by** an independent tester (a model): `experiments/finds/operator/new-deployment-hides-assigned-substation`.
+**Found by** an independent tester (a model): `reproductions/operator/new-deployment-hides-assigned-substation`.
 
 **How it showed.** A substation had been given a group, and the inventory had later grown to include its number. In a new deployment, `client add --groups` refused it, and `restore` exited with 0.
 Clients then found none of its points, and a command to its tagged breaker was accepted. So it was for any assignment that the operator forgot.

@@ -12,4 +12,4 @@ A later `init` keeps the file, also in a bundle that it writes anew. It is not a
 
 **Cost.** `format` needs the option after every `init` that adds a cell offline, during an outage or a rollout, or beside groups of 0.4.0, also in a deployment that has only one image. The refusal names that image.
 
-**Tests.** `InitialImagesTest.requiresTheImageOfACellThatAnOlderCopyAddedWithoutAnAnswer`, which was expected to fail, and the two tests after it. The script of this name is in `experiments/finds/operator`, and passes with its default trigger, the outage.
+**Tests.** `InitialImagesTest.requiresTheImageOfACellThatAnOlderCopyAddedWithoutAnAnswer`, which was expected to fail, and the two tests after it. The script of this name is in `reproductions/operator`, and passes with its default trigger, the outage.

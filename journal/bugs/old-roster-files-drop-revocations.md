@@ -1,6 +1,6 @@
 # A host with an earlier deployment's roster files stored no revocation
 
-**Found by** an independent tester (a model), on real hosts. The script of this name is in `experiments/finds/operator`.
+**Found by** an independent tester (a model), on real hosts. The script of this name is in `reproductions/operator`.
 
 **How it showed.** A new deployment's bundles were copied over those of one that had rotated its authority's key. A later revocation took effect, but after a format and a restore the revoked console commanded a breaker.
 

@@ -14,4 +14,4 @@ A shard with the rules of 0.4.0 answers without them, and is asked as before.
 **Cost.** Each group's answer has up to 256 roster entries, or 4 KB. One connection fewer.
 
 **Tests.** `RosterMarkersTest`, `MoveRecoveryScenarioTest.pausedGroupListsItsRoster` and `OwnershipStateTest.rosterQueryHasTheAnswerOfAnEndUnderTheEarlierRules`.
-`experiments/finds/operator/paused-group-blocks-backup` pauses both groups with `--all-groups`.
+`reproductions/operator/paused-group-blocks-backup` pauses both groups with `--all-groups`.

@@ -1,6 +1,6 @@
 # A substation's former group confirmed a tag that protected nothing
 
-**Found by** an independent tester (a model): `experiments/finds/operator/reassigned-substation-accepts-void-tag`. [An earlier fix](new-deployment-hides-assigned-substation.md) caused it.
+**Found by** an independent tester (a model): `reproductions/operator/reassigned-substation-accepts-void-tag`. [An earlier fix](new-deployment-hides-assigned-substation.md) caused it.
 
 **How it showed.** `client add --groups` took a substation out of its empty default group. A running `serve`, or a console with only that group's cell, then set a tag there. It was confirmed, and the new group accepted a command to that breaker.
 

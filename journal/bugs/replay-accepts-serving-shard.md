@@ -10,4 +10,4 @@
 
 **Elsewhere.** `IncidentLog`, `DeploymentStatus.isReady`, `StatusTable` and `rebuild` also take one group's report for its shard, but read only the shard's fields. The other callers of `getHealth` and `isServing` describe that group.
 
-**Tests.** `SharedShardTest`: `reportsPausedGroupAsUnavailable` and `reportsStalledAndDivergedShardsForAReplay`. `experiments/finds/core/replay-accepts-serving-shard`.
+**Tests.** `SharedShardTest`: `reportsPausedGroupAsUnavailable` and `reportsStalledAndDivergedShardsForAReplay`. `reproductions/core/replay-accepts-serving-shard`.

@@ -1,6 +1,6 @@
 # After a restore into fewer cells, the administrator's commands refused
 
-Found by an independent tester (a model), from reading. Reproduced on real hosts: `experiments/finds/operator/restore-keeps-lost-cell`.
+Found by an independent tester (a model), from reading. Reproduced on real hosts: `reproductions/operator/restore-keeps-lost-cell`.
 
 **Symptom.** A backup of two cells was restored into one, from a copy of `fleet` that preceded the second. `client add` and `backup` then said that the directory lacks `cell=1`, for good.
 

@@ -13,4 +13,4 @@ administrator. The command failed, the other shard stayed empty, and no bundle c
 
 **Cost.** None.
 
-**Tests.** `BackupDirectoryTest.refusesASnapshotThatWouldRevokeTheAdministrator`, and `experiments/finds/operator/restore-locks-out-administrator`.
+**Tests.** `BackupDirectoryTest.refusesASnapshotThatWouldRevokeTheAdministrator`, and `reproductions/operator/restore-locks-out-administrator`.

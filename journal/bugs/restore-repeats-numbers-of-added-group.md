@@ -21,5 +21,5 @@ The row is written only under the revised rules and only at the founding, so a g
 
 **Not covered.** An initial group that never moved counts from 1 after a format, until a backup of it is restored. Its log equals that of a new deployment.
 
-**Tests.** `FoundingTimeScenarioTest`, of which 5 cases failed before, and two cases of `RollbackTimeTest`. The script of this name in `experiments/finds/operator` failed before, and passes.
+**Tests.** `FoundingTimeScenarioTest`, of which 5 cases failed before, and two cases of `RollbackTimeTest`. The script of this name in `reproductions/operator` failed before, and passes.
 `OmittedGroupTest` was the expected failure. Its groups had no assignment, and so were initial ones, which must count from 1. It now founds them as added groups, with the same assertion.

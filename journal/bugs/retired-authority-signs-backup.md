@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `BackupDirectoryTest.refusesALaterGenerationFromAReplacedAuthorityKey`, and `experiments/finds/operator/retired-authority-signs-backup`.
+**Tests.** `BackupDirectoryTest.refusesALaterGenerationFromAReplacedAuthorityKey`, and `reproductions/operator/retired-authority-signs-backup`.

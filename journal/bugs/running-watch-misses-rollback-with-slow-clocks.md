@@ -1,6 +1,6 @@
 # After a rollback under slow clocks, a running subscription skipped alarms
 
-Found by an independent tester (a model): `experiments/finds/core/running-watch-misses-rollback-with-slow-clocks`. Fixed, at first without the cases under "Not covered".
+Found by an independent tester (a model): `reproductions/core/running-watch-misses-rollback-with-slow-clocks`. Fixed, at first without the cases under "Not covered".
 The fix has run only in unit tests, and the script was not run again.
 
 **Symptom.** Copies of all hosts' `state` were put back, with wall clocks 600 s behind, while `watch` kept running. Its last certificate preceded the copies. It skipped 3 new alarms, without a `gap` or a change of history.

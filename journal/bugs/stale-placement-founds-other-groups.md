@@ -1,6 +1,6 @@
 # A host with an old placement founded other groups after a format
 
-Found by an independent reviewer (a model) from reading, and then by an independent tester (a model) on real hosts: `experiments/finds/operator/old-bundles-diverge-after-format`.
+Found by an independent reviewer (a model) from reading, and then by an independent tester (a model) on real hosts: `reproductions/operator/old-bundles-diverge-after-format`.
 
 **Symptom.** Some hosts had missed a move or an added group, and then the whole cell was formatted. `status` showed `diverged` at the first entry of an empty cell.
 If the old files were the majority, the moved group was paused, and `restore` timed out.

@@ -14,4 +14,4 @@ Counters of 0.4.0 make no claim to have rows.
 
 **Cost.** With hosts or replicas of 0.4.0, a truncation needs `--discard-groups` for each group that has moved into the shard, even if its rows remain.
 
-**Tests.** `SharedShardTest`: `readsTheFileOfALauncherOf040`, `rejectsAdminMessageWithTrailingBytes` and `readsCountersOfVersion1`. `experiments/finds/operator/status-misreads-released-host`.
+**Tests.** `SharedShardTest`: `readsTheFileOfALauncherOf040`, `rejectsAdminMessageWithTrailingBytes` and `readsCountersOfVersion1`. `reproductions/operator/status-misreads-released-host`.

@@ -1,6 +1,6 @@
 # A killed `client add` that another copy repeats leaves the client `revoking`
 
-**Found by** an independent tester (a model). The script of this name in `experiments/finds/operator` has the scenario, including the open part.
+**Found by** an independent tester (a model). The script of this name in `reproductions/operator` has the scenario, including the open part.
 
 **How it showed.** `client add --console 0` was killed between its revocation and the new bundle, and repeated in another copy of `fleet`. The first copy listed the working console as `revoking`.
 `client rotate --all` there exited with 0 and omitted it without a message, so its key stayed in service.

@@ -1,6 +1,6 @@
 # A transient read error in the cell log prevented a cold start for ever
 
-**Found by.** Reading. The developers (models) reproduced it on a real cell: `experiments/finds/fixes-of-disks/transient-read-error-blocks-cold-start`.
+**Found by.** Reading. The developers (models) reproduced it on a real cell: `reproductions/fixes-of-disks/transient-read-error-blocks-cold-start`.
 
 **How it showed.** The only 4 hosts with the last commits could not read the last block of their logs for 12 s after a power failure. 40 s after the errors had ended,
 `no_coordinator` still listed them as `lostDiskHosts`. Nothing was overwritten, but the runbook's next step is a forced start, which discards those commits.

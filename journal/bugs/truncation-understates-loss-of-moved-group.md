@@ -1,6 +1,6 @@
 # A truncation printed too late a time of loss for a moved group
 
-Found by an independent tester (a model): `experiments/finds/core/truncation-understates-loss-of-moved-group`.
+Found by an independent tester (a model): `reproductions/core/truncation-understates-loss-of-moved-group`.
 
 **Symptom.** Both shards of a move were truncated to before it. The source's line named no group, and the target's gave the moved group a time 33 s after its last remaining write.
 

@@ -1,6 +1,6 @@
 # An unreadable watermark hid the restore of all cell logs
 
-**Found by.** Reading. The developers (models) reproduced it on a real cell: `experiments/finds/fixes-of-disks/unreadable-watermark-hides-restore`.
+**Found by.** Reading. The developers (models) reproduced it on a real cell: `reproductions/fixes-of-disks/unreadable-watermark-hides-restore`.
 
 **How it showed.** All 7 cell logs were replaced by older copies, and `replicas/watermark` was unreadable for the first 12 s of the next start. The cell started from the older logs, without the later commits.
 

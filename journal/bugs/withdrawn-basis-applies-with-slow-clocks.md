@@ -1,6 +1,6 @@
 # After a rollback under slow clocks, a message applies although its basis is withdrawn
 
-Found by an independent tester (a model): `experiments/finds/core/withdrawn-basis-applies-with-slow-clocks`.
+Found by an independent tester (a model): `reproductions/core/withdrawn-basis-applies-with-slow-clocks`.
 
 **Symptom.** Copies of all hosts' `state` were put back, with wall clocks 600 s behind. An update `withBasis` of another client's withdrawn result was applied at `logIndex=549`, for a basis with `logIndex=748`.
 So was one whose basis is of a withdrawn branch and epoch.

@@ -1,6 +1,6 @@
 # After a rollback under slow clocks, a hostile member replayed an expired command
 
-Found by an independent tester (a model): `experiments/finds/core/withdrawn-command-replays-after-rollback`.
+Found by an independent tester (a model): `reproductions/core/withdrawn-command-replays-after-rollback`.
 
 **Symptom.** Copies of all hosts' `state` were put back, with wall clocks behind an epoch that had begun after the copy. One hostile member proposed a console's request of that epoch again.
 Its command, with a lifetime of 30 s, was delivered as live after 51 s, and its claim was granted.

@@ -26,6 +26,7 @@
         <include>model/**</include>
         <include>packaging/**</include>
         <include>python/**</include>
+        <include>reproductions/**</include>
         <include>workloads/**</include>
       </includes>
       <excludes>
