@@ -13,6 +13,8 @@ The [bug entries](#bugs) follow the design entries.
 - [Why the quorum is 4](quorum-of-four.md)
 - [Lanes and wormhole votes, or a sequencer with an attested counter](sequencer-alternative.md)
 - [The split of the modules](modules.md)
+- [The size of the code, before and after](code-size.md)
+- [Rules behind the manual](rules-behind-the-manual.md)
 - [Fixes that change what an entry computes](rules-of-a-version.md)
 - [Upgrading a cell that has shards](upgrade-of-shards.md)
 

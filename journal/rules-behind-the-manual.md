@@ -1,0 +1,146 @@
+# Rules behind the manual
+
+The manual had grown to 39,000 words. These internal rules left it for release 0.5.0, since no user acts on them. Each section names the page that they explain.
+
+## [The protocol](../docs/concepts/protocol.md)
+
+**Proposals.** A vote for each request costs too much in a very busy group, and a request may reach too few members. Then one member collects
+signed requests into a **proposal**. The others check the signature of each request that they lack from its client, and vote for it.
+The members take turns: if one does not propose in time, the
+next does so a few milliseconds later. A hostile proposer therefore costs one short delay, and a needless second proposal costs
+only a duplicate, which is ignored. A console's urgent requests, such as commands, keep their direct votes at any load.
+
+**Pages and priorities.** A replica encodes the new events of a shared stream once, as a **page** for all of its subscribers. On a fast link, 4 members send a subscriber the
+events and 3 send their digests, so one whole copy arrives beside 2 hostile members and a failed one. From 1,000 events a second only one sends them, and is replaced if it lags for 100 to 300 ms. From 100 alarms a second, pages are 10 ms apart.
+
+Urgent requests overtake other clients' requests in each replica, together with their own session's earlier ones. Once a group's committed
+entries have waited 20 ms to be applied, a member lets its other requests into the log only as fast as they apply. Replies and `OUTBOX` events
+overtake pages, and a client grants each connection only as many bytes of pages as it has read in the last round trip and 50 ms. So commands and their results do not wait for alarms, and no client's messages change their order.
+
+**Branches.** A branch has a random id, and its [fork](../docs/introduction.md#when-a-whole-cell-stops) is the last index that it shares with its parent. Clients get the table of the last 256 with their leases.
+
+Each result, event and cursor names its branch, since a client counts only members that are on the branch of its lease. A position is valid if the table lists its branch
+and no later fork lies below it. No clock takes part, except for a cursor that a release before 0.5.0 saved.
+
+**Accusations.** Latency does not depend on exclusion, since no request waits for a particular member. So a member that merely answers late is not
+accused: an overloaded host looks the same, and a rebuild would add to its load.
+
+## [Storage](../docs/concepts/storage.md)
+
+**Reads.** A state may be far larger than memory. A replica loads the rows that admitted requests will probably read, 64 at a time. A call that misses another row is repeated once
+that is loaded, so only its own group waits. The same holds for a subscriber's old events. Sessions and stream headers stay in memory.
+
+**Hashing.** A start checks every file's digest list and index, about 1.5% of the state. It hashes only the files that its host [has not](../docs/concepts/storage.md#reuse-of-a-predecessors-files):
+a restart after it has joined, and a successor before. After damage, it hashes all files first.
+
+**Transfer.** A joiner gets the checkpoint's digest from its wormhole, and fetches the files that it lacks from all peers at once. It drops a
+source that sends a wrong piece, and asks another if one is slow. An interrupted transfer resumes, and a long one moves on to newer
+checkpoints, which share most of their files.
+
+**Reuse of a predecessor's files.** A successor's host already has most of the files. But the predecessor may be hostile, and must not change a file after the successor
+has verified it. So the host **seals** each file: it makes it read-only and owned by root, has the kernel confirm that nobody can still
+write it, and links it into the successor's directory. After the rebuild, the host hashes and marks each new file, so later replicas need not.
+A write, or another `/etc/machine-id`, voids the mark.
+
+**Compaction.** The members commit each step of it
+to the log, so their files stay equal.
+
+## [The wormhole](../docs/concepts/wormhole.md)
+
+**The host link.** Between two machines the link is TCP, and a token that is valid once identifies each replica's connection. The host can also read the status and the audit log, exchange signed placements, and pass on its replicas' counters.
+
+| input from the agent | rule |
+| --- | --- |
+| a malformed frame, over 4,000 frames a second, or 3 s of silence from the agent and all replicas | The link ends, and with it this host's replicas. |
+| a new connection | It counts as a reboot of the host. After 3, one is accepted every 10 s. |
+| exits, free space and directories | They affect only this host's launches, which back off to 5 s. |
+| its transfer rate | It is capped at the inventory's link rate, and changes once in 10 s. |
+| the replacement of a directory | One for each shard in 10 s. |
+| the check of an image | An error, or 30 s of silence, [refuses the pin](../docs/tasks/rollouts.md#the-pin) and names the host. |
+
+**The cell log.** The cell log is a variant of Raft. A record commits when any 4 hosts have synced it, so 3 slow disks delay nothing.
+A host that is far from the coordinator learns that from its peers, which saves a hop between sites. If the coordinator
+is silent for 50 ms, or 25 while busy, the others elect a new one; slow links and overloaded hosts lengthen that. A coordinator
+that is only slow hands its role to a faster host, so in a cell over several sites the role moves to a central one.
+
+**The control channel.** At low rates the channel carries about one vote from each member for each message, whatever its size. A fixed budget caps that traffic
+at any load. Half of it is for votes, a quarter for membership, and a quarter for hosts that are catching up, so a flood of votes
+cannot delay a view.
+
+## [Recovery](../docs/concepts/recovery.md)
+
+**Limits on rebuilds.** Rebuilds cost CPU and bandwidth, so they wait for these limits:
+
+| limit | value |
+| --- | --- |
+| suspects of a shard | 3 in succession, and then 2 in each interval |
+| suspects of a cell | 7, and then as many in each interval as it has shards |
+| joiners on a host | `transfers_per_host`, 8 by default |
+| their states together | what the host transfers in a third of the deadline, or one state of any size |
+| disk space | 1.25 times the state must be free for each rebuild, or the host runs only one |
+
+A host measures its own disk and link for this. A rebuild that is close to its exposure bound starts regardless.
+
+**Removal before the swap.** A member normally serves until its successor is ready. It leaves earlier in three cases, and only while 4 other members remain:
+
+- Its age reaches 7 intervals plus the deadline.
+- It is a suspect, and no other rebuild on a reachable host lacks its member.
+- An operator orders its rebuild, and the view has 7 members.
+
+## [The grid application](../docs/concepts/grid.md)
+
+**The check for revocations.** The client delivers an unclaimed command of a revoked console as expired, and one that the group no longer retains. It asks the group about each ungranted command that precedes the subscription or has waited for 200 ms,
+which takes a round trip. A listener that always claims can skip that by returning false from `needsWithdrawalCheck`.
+Only a claim is ordered with the revocation. Without one, a command is still live if the revocation overtakes it on its way to the program.
+
+**Standing claims.**
+
+| The grant arrives over 500 ms late, or an extension validated the command before a value of the holder had committed. | one more commit | up to two, and no standing claim for 10 s |
+
+A failure affects one command: after a granted one that did not succeed, a program gets no grant until it renews its claim, within 45 s.
+
+## [Limits on state, streams and work](../docs/reference/limits.md)
+
+**Overload.** While requests wait over 10 ms in a member that lacks CPU, it asks its clients for an interval of up to 1 s between requests. A client follows the fourth smallest
+interval, or the highest up to its own queueing delay. Ordinary messages then wait at their senders and share a request, so they can be late. Urgent messages, such as commands and claims, never wait for this.
+A member that is 0.3 s behind gets only urgent requests, and fetches the others. It restarts at 262,144 unapplied entries.
+An identity that nears its rate gets an interval of its own, and one that ignores an interval is read more slowly.
+
+A session has 12 requests in flight, and 4 more for urgent messages. At most 4 of them have a query, over 16 messages or over 16 KiB.
+
+**Work.**
+
+| scope | limit | beyond it |
+| --- | --- | --- |
+| one client | 20% of a thread; 5% for a substation while other clients send small requests | Its requests wait. |
+| one call | 50 ms of state access, which is about 45 MiB read, 140,000 rows scanned or 2,300 seeks; 8 MiB written | The call is rejected. |
+| one client's backlog | 120 ms of work, repaid at a quarter of the elapsed time | Its calls are `not applied`; with your own application, for 1 to 6 s and only while another client waits. |
+| one log entry's grid calls | 200 ms, and then 2 ms for each sender | Further calls are `not applied`. |
+| one client's calls that time out | one in 8 s | Its calls are `not applied` until the 8 s have passed. |
+| a group's undecided requests | 8 MiB | New requests wait. |
+
+## [Extend the grid application](../docs/tasks/extensions.md)
+
+**Faulty events.** A faulty event stalls its group for up to about 2 s. After two, all of the group's events and timers wait, so that it has at most one fault in 8 s.
+No telemetry is refused, but each failing substation then delays the others' events by 8 s. Faulty validations at claims are limited in the same way:
+after two, the group's claims of validated commands wait for up to 8 s. Roll out a corrected extension.
+
+## [Follow the whole fleet](../docs/tasks/fleet.md)
+
+**Filters.** `--substations` follows all selected groups of a cell until that says
+where its substations are, and adds the group of one that is added later. A substation that may be in a cell that the bundle lacks gives a `failure` for that cell's first group.
+
+**Late groups and progress.** Without `--from oldest`, a group that the cursor lacks starts now, with a `gap` that counts all of its earlier events. With a snapshot it gets its alarms since the first start instead,
+unless it was `unreachable`, or the group that answered first cannot date that start within 5 s.
+
+A followed shard commits an empty record after 500 ms without a message. Each member reports the group's progress once a second (`GroupClient.watchProgress`), so `unreachable` comes within 3 s. On a slow link, a backlog delays it by its queueing time.
+
+## [Upgrade from 0.1.0, 0.2.0 or 0.3.0](../docs/tasks/upgrade-before-shards.md)
+
+**The conversion.** An old release's disks hold each group's last checkpoint and the messages since then, but not their results. The upgrade takes the most recent of the 7 cell logs,
+and replays those messages with the old image's own code, JDK and JVM options. It then writes the state in the new format, which takes about a minute for 4 GB.
+
+## [Upgrade](../docs/tasks/upgrade.md)
+
+**How it works.** A host's disk holds each shard's last checkpoint and the entries since then. The upgrade takes the most recent of the 7 cell logs, and applies those entries
+with the replica of the old release's pinned image. It runs none of your code, since the log holds its results. The new cell log begins at the resulting checkpoints, with an image of the new release.
