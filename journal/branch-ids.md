@@ -52,6 +52,11 @@ At `f94eaedd`, seeds 1 to 12 ran: the odd ones with `--slow-clocks`, and half wi
 In seed 7, one recorder's file ends where the harness paused it, without any later invocation, although its senders do not wait for answers. So that process was presumably killed: its parent shell was ended at about that time.
 Its record was not kept. The same schedule then passed once. The harness now reports a recorder's exit code as its own error.
 
+At `000ff0d9`, an independent tester (a model) ran seeds 7 (twice) and 13 to 20 on a busy machine, the odd ones with `--slow-clocks`. **All passed, and seed 7's failure did not recur.**
+Seed 19's first attempt ended before any fault, since wormholes missed their start timeout at a load average of 409.
+The negative control failed, as required, on 9 of 11 records. In seeds 16 and 19 the only withdrawal truncated an empty shard, so nothing was lost.
+Seed 16 with `--duration 200` passes, and its control fails. Seed 19 remains weak evidence.
+
 ## What still rests on clocks
 
 - A number's base is its epoch in whole seconds, since a number must increase and fit a double. If one copy of all disks is restored twice under slow clocks, both epochs follow the same last record, and [numbers can repeat](bugs/second-restore-repeats-numbers.md).

@@ -487,3 +487,22 @@ The reader found one hole: no check notices a key that is refused and later acce
 
 Of the 67 scripts of 0.4.0's bugs, the first 35 by name ran, and held. One of the older scripts ran, and held.
 The simulator passed seeds 2,000,000 to 2,009,999 at `5c851b4c`, in chunks of 1,000 over all options. No such run is of a later commit, and 100,000 seeds on one commit were not run.
+
+## Runs of 000ff0d9
+
+An independent tester (a model) ran [`run-branches`](branch-ids.md#checks), and each of these once, with hostile members, on a busy machine. None found a violation.
+
+| combination | checked |
+| --- | --- |
+| slow members, with moves, rebuilds and power failures | 891,000 calls |
+| slow members, with a warm start | 225,000 calls |
+| silent damage to hashed files | 180,000 calls |
+| separate wormholes, with an extension's rollout and reinstallations | 82,000 calls |
+| point lists, with a rollout, moves and a restore | 388 imports |
+| gateway takeovers during reinstallations | 92 commands, each executed once |
+
+It **found four wrong answers in point lists**. An import that shifted addresses gave a name another point's value. A first import voided selections, restarted a point's version,
+and restarted occurrence numbers, so that an acknowledgement hid a later alarm.
+It did not try the backlog gate with hostile clients, or a scheduled reinstallation under traffic.
+
+As second reader, it confirmed that the 12 aborts of `VerifiedExecutionIT`, which are 3 updates at 4 replicas, have no slack.
