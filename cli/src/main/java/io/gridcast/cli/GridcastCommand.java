@@ -7,6 +7,7 @@ import io.gridcast.cli.grid.ControlCommand;
 import io.gridcast.cli.grid.DecimalConverter;
 import io.gridcast.cli.grid.GatewayCommand;
 import io.gridcast.cli.grid.GatewaysCommand;
+import io.gridcast.cli.grid.Iec104ServerCommand;
 import io.gridcast.cli.grid.OutstationCommand;
 import io.gridcast.cli.grid.PendingCommand;
 import io.gridcast.cli.grid.PointCommand;
@@ -157,6 +158,7 @@ public final class GridcastCommand {
     subcommands.add(WatchCommand.class);
     subcommands.add(CallCommand.class);
     subcommands.add(ServeCommand.class);
+    subcommands.add(Iec104ServerCommand.class);
     subcommands.add(GatewayCommand.class);
     subcommands.add(GatewaysCommand.class);
     subcommands.add(OutstationCommand.class);

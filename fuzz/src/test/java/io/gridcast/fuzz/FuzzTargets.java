@@ -22,6 +22,7 @@ final class FuzzTargets {
             FileTargets.listTargets(),
             List.of(
                 Iec104Target.createTarget(),
+                Iec104ServerTarget.createTarget(),
                 ReplicaScript.createTarget(),
                 MultiplexScript.createTarget()),
             LinkTargets.listTargets(),

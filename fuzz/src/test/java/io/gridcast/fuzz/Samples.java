@@ -3,6 +3,7 @@ package io.gridcast.fuzz;
 import io.gridcast.api.ClientId;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encodable;
+import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.ConnectionRecord;
 import io.gridcast.grid.message.Evidence;
 import io.gridcast.grid.message.IecType;
@@ -10,6 +11,8 @@ import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointFilter;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Pulse;
+import io.gridcast.grid.message.RelayedCommand;
 import io.gridcast.grid.message.StreamFilters;
 import io.gridcast.grid.message.SwitchState;
 import io.gridcast.protocol.CellKeys;
@@ -71,6 +74,14 @@ public final class Samples {
               new ReplicaFrame.Page(
                   StreamId.ROLE, List.of(new ReplicaFrame.Skip(StreamId.ROLE, 1, 1, 2).encode()))),
           Map.entry(PointDefinition.class, new PointDefinition(7, "Süd", IecType.M_ME_NC_1)),
+          Map.entry(
+              RelayedCommand.class,
+              new RelayedCommand(
+                  new Command(1, PointId.ofNumber(7), Command.Action.OPERATE, Command.Type.STEP, 1),
+                  IecType.C_RC_TA_1,
+                  Pulse.DEFAULT,
+                  1,
+                  1)),
           Map.entry(SwitchState.class, SwitchState.ON),
           Map.entry(PointId.class, PointId.parse("Süd")),
           Map.entry(

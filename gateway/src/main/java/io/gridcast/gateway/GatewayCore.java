@@ -49,7 +49,7 @@ public final class GatewayCore {
       SpoolPort spool,
       Consumer<String> log,
       RandomGenerator leaseIdGenerator) {
-    GatewayLog gatewayLog = new GatewayLog(log, clock);
+    GatewayLog gatewayLog = new GatewayLog(log, clock::getNanos);
     calls = new GroupCalls(group, clock, gatewayLog);
     GatewayContext context = new GatewayContext(settings, clock, calls, spool, gatewayLog);
     connections = new ConnectionManager(context, outstation, leaseIdGenerator);

@@ -6,27 +6,28 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
-/** The gateway's log. It limits the lines of a condition that lasts or recurs. */
-final class GatewayLog {
+/** The log of a gateway or a server. It limits the lines of a condition that lasts or recurs. */
+public final class GatewayLog {
   private static final long REPEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_NOTICE_COUNT = 64;
 
   private final Consumer<String> output;
-  private final GatewayClock clock;
+  private final LongSupplier nanoClock;
   private final Map<String, Long> lastWriteNanos = new HashMap<>();
   private final Map<String, Long> noticeWriteNanos = new HashMap<>();
 
-  GatewayLog(Consumer<String> output, GatewayClock clock) {
+  public GatewayLog(Consumer<String> output, LongSupplier nanoClock) {
     this.output = output;
-    this.clock = clock;
+    this.nanoClock = nanoClock;
   }
 
-  static String describeFailure(Throwable failure) {
+  public static String describeFailure(Throwable failure) {
     return Objects.requireNonNullElse(failure.getMessage(), failure.toString());
   }
 
-  void writeLine(String line) {
+  public void writeLine(String line) {
     output.accept(line);
   }
 
@@ -35,15 +36,15 @@ final class GatewayLog {
     writeUnlessRecent(lastWriteNanos, key, line);
   }
 
-  /** Writes a line about the outstation's input: at most once, and 64 different ones, in 10 s. */
-  void writeNotice(String line) {
+  /** Writes a line about a peer's input: at most once, and 64 different ones, in 10 s. */
+  public void writeNotice(String line) {
     writeUnlessRecent(noticeWriteNanos, line, line);
   }
 
   private void writeUnlessRecent(Map<String, Long> writeNanos, String key, String line) {
-    writeNanos.values().removeIf(nanos -> clock.getNanos() - nanos >= REPEAT_INTERVAL_NANOS);
+    writeNanos.values().removeIf(nanos -> nanoClock.getAsLong() - nanos >= REPEAT_INTERVAL_NANOS);
     if (writeNanos.size() < MAX_NOTICE_COUNT
-        && writeNanos.putIfAbsent(key, clock.getNanos()) == null) {
+        && writeNanos.putIfAbsent(key, nanoClock.getAsLong()) == null) {
       writeLine(line);
     }
   }

@@ -7,22 +7,11 @@ import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.SendOptions;
-import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointFilter;
 import io.gridcast.grid.message.PointId;
-import io.gridcast.host.Isolation;
-import io.gridcast.host.LaunchOptions;
 import io.gridcast.host.LocalCell;
 import io.gridcast.host.Ports;
-import io.gridcast.hostile.Attack;
-import io.gridcast.hostile.AttackKind;
-import io.gridcast.hostile.AttackOrder;
-import io.gridcast.hostile.HostileReplicaMain;
-import io.gridcast.hostile.OrderChannel;
-import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.protocol.GroupDescriptor;
-import io.gridcast.provisioning.bundle.Deployment;
-import io.gridcast.provisioning.config.Inventory;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -45,8 +34,6 @@ import org.junit.jupiter.api.io.TempDir;
 class FleetIT {
   static final SendOptions OPTIONS =
       SendOptions.DEFAULT.withExpiry(Duration.ofSeconds(60)).withTimeout(Duration.ofSeconds(90));
-  private static final Duration TIMEOUT = Duration.ofMinutes(3);
-  private static final List<Integer> HOSTILE_SLOTS = List.of(5, 6);
   private static final int REBUILT_SLOT = 0;
 
   @TempDir Path directory;
@@ -56,25 +43,8 @@ class FleetIT {
 
   @BeforeEach
   void startCell() throws Exception {
-    Inventory local =
-        Inventory.createLocal(2, Ports.findFreeRange(Inventory.getLocalPortCount(2)))
-            .withShardsPerCell(1);
-    Deployment deployment =
-        Deployment.createDevelopment(
-            directory.resolve("cell"),
-            local
-                .withClients(CountingLoad.SUBSTATION_COUNT, 1, 2)
-                .withRecovery(local.recovery().withInterval(0)),
-            null);
-    LaunchOptions options =
-        LaunchOptions.DEFAULT.withMainClasses(
-            LaunchOptions.DEFAULT.wormholeMainClass(),
-            HostileReplicaMain.class.getName(),
-            HostileReplicaMain.class,
-            GridUpdate.class);
-    cell = LocalCell.start(deployment, options, Isolation.createLocal());
-    cell.waitUntilReady(TIMEOUT);
-    load = new CountingLoad(runtime, deployment);
+    cell = HostileCell.startCell(directory.resolve("cell"), CountingLoad.SUBSTATION_COUNT, 1);
+    load = new CountingLoad(runtime, cell.getDeployment());
   }
 
   @AfterEach
@@ -86,7 +56,7 @@ class FleetIT {
   @Test
   void consoleGetsEveryPointAndThenEachOfItsChangesOnce() throws Exception {
     load.startWriting();
-    startAttack();
+    HostileCell.waitForLies(cell);
     checkSnapshotsAcrossRestarts();
     ServeChecks serve = new ServeChecks(directory, load);
     serve.checkHistorianAndCommandAcrossKills();
@@ -110,7 +80,7 @@ class FleetIT {
   }
 
   private void checkSnapshotsAcrossRestarts() throws Exception {
-    long rebuildCount = getReplica(REBUILT_SLOT).committed().rebuildCount();
+    long rebuildCount = HostileCell.getReplica(cell, REBUILT_SLOT).committed().rebuildCount();
     String watchAll = "watch --groups all --snapshot --cursor " + directory.resolve("all");
     String watchSome =
         "watch --snapshot --substations 1,2 --point 7 --point 1100 --cursor "
@@ -129,7 +99,7 @@ class FleetIT {
         CommandRun some = startCommand(watchSome)) {
       waitUntil(
           () ->
-              getReplica(REBUILT_SLOT).isRebuiltSince(rebuildCount)
+              HostileCell.getReplica(cell, REBUILT_SLOT).isRebuiltSince(rebuildCount)
                   && some.getLines().size() > 200);
       load.stopWriting();
       waitUntil(() -> load.checkLines(concatLines(allLines, all), PointFilter.ALL));
@@ -221,31 +191,6 @@ class FleetIT {
       waitUntil(() -> watch.getLines().toString().contains("\"substation\":3"));
       waitUntil(() -> list.getLines().size() == 2);
     }
-  }
-
-  private void startAttack() throws Exception {
-    for (int slot : HOSTILE_SLOTS) {
-      ReplicaReport replica = getReplica(slot);
-      Path dataDirectory = Objects.requireNonNull(replica.dataDirectory());
-      OrderChannel.writeOrder(
-          dataDirectory,
-          new AttackOrder(
-              replica.committed().incarnation(),
-              List.of(Attack.createDefault(AttackKind.LIE)),
-              false,
-              HOSTILE_SLOTS,
-              100,
-              1));
-      waitUntil(
-          () ->
-              OrderChannel.readReport(dataDirectory)
-                  .filter(report -> report.actionCounts().getOrDefault(AttackKind.LIE, 0L) > 0)
-                  .isPresent());
-    }
-  }
-
-  private ReplicaReport getReplica(int slot) throws IOException {
-    return cell.getStatus().groups().get(0).replicas().get(slot);
   }
 
   private static List<String> concatLines(List<String> earlier, CommandRun run) {

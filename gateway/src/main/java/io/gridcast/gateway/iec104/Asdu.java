@@ -21,10 +21,13 @@ public record Asdu(
   public static final int TYPE_END_OF_INITIALIZATION = 70;
   public static final int TYPE_INTERROGATION = 100;
   public static final int TYPE_COUNTER_INTERROGATION = 101;
+  public static final int TYPE_READ = 102;
   public static final int TYPE_CLOCK_SYNCHRONIZATION = 103;
   public static final int TYPE_TEST_COMMAND = 107;
 
+  public static final int CAUSE_BACKGROUND_SCAN = 2;
   public static final int CAUSE_SPONTANEOUS = 3;
+  public static final int CAUSE_REQUEST = 5;
   public static final int CAUSE_ACTIVATION = 6;
   public static final int CAUSE_ACTIVATION_CONFIRMATION = 7;
   public static final int CAUSE_DEACTIVATION = 8;
@@ -32,10 +35,19 @@ public record Asdu(
   public static final int CAUSE_ACTIVATION_TERMINATION = 10;
   public static final int CAUSE_REMOTE_COMMAND = 11;
   public static final int CAUSE_LOCAL_COMMAND = 12;
+  public static final int CAUSE_INTERROGATED = 20;
+  public static final int CAUSE_COUNTER_REQUEST = 37;
+  public static final int CAUSE_UNKNOWN_TYPE = 44;
+  public static final int CAUSE_UNKNOWN_CAUSE = 45;
+  public static final int CAUSE_UNKNOWN_COMMON_ADDRESS = 46;
+  public static final int CAUSE_UNKNOWN_OBJECT_ADDRESS = 47;
+  public static final int GLOBAL_ADDRESS = 0xffff;
 
   public static final int MAX_OBJECT_ADDRESS = 0xffffff;
   public static final int ADDRESS_BYTES = 3;
-  private static final int HEADER_BYTES = 6;
+  static final int HEADER_BYTES = 6;
+  private static final int NEGATIVE_BIT = 0x40;
+  private static final int TEST_BIT = 0x80;
   private static final int FIRST_TIME_TAGGED_COMMAND = 58;
   private static final byte STATION_INTERROGATION = 20;
 
@@ -69,12 +81,37 @@ public record Asdu(
     return new Asdu(typeId, structure, cause, originator, commonAddress, objects);
   }
 
+  /** Returns the negative answer to this request. */
+  public Asdu createRefusal(int cause) {
+    return withCause(cause | NEGATIVE_BIT | (causeOctet & TEST_BIT));
+  }
+
+  /** Returns the cause of this activation's or deactivation's confirmation. */
+  public int getConfirmationCause() {
+    return getCause() == CAUSE_DEACTIVATION
+        ? CAUSE_DEACTIVATION_CONFIRMATION
+        : CAUSE_ACTIVATION_CONFIRMATION;
+  }
+
+  /** Returns the address of its only object, whose element must have {@code elementBytes}. */
+  public int readSingleAddress(int elementBytes) throws MalformedAsduException {
+    if (getObjectCount() != 1 || objects.length != ADDRESS_BYTES + elementBytes) {
+      throw new MalformedAsduException(
+          "typeId=%d has objectCount=%d and objectBytes=%d, expected 1 and %d"
+              .formatted(typeId, getObjectCount(), objects.length, ADDRESS_BYTES + elementBytes));
+    }
+    return ByteBuffer.wrap(Arrays.copyOf(objects, Integer.BYTES))
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .getInt()
+        & MAX_OBJECT_ADDRESS;
+  }
+
   public int getCause() {
     return causeOctet & 0x3f;
   }
 
   public boolean isTest() {
-    return (causeOctet & 0x80) != 0;
+    return (causeOctet & TEST_BIT) != 0;
   }
 
   /** Returns whether it reports a change, and not a value that was polled or is sent cyclically. */
@@ -106,7 +143,7 @@ public record Asdu(
       case 45 -> "unknown cause of transmission";
       case 46 -> "unknown common address " + commonAddress;
       case 47 -> "unknown information object address";
-      default -> (causeOctet & 0x40) != 0 ? "negative confirmation" : null;
+      default -> (causeOctet & NEGATIVE_BIT) != 0 ? "negative confirmation" : null;
     };
   }
 

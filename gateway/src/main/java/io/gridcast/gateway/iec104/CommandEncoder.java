@@ -22,7 +22,7 @@ public record CommandEncoder(
   private static final int TYPE_SINGLE_COMMAND = 45;
   private static final int TYPE_DOUBLE_COMMAND = 46;
   private static final int TYPE_STEP_COMMAND = 47;
-  private static final int PULSE_SHIFT = 2;
+  static final int PULSE_SHIFT = 2;
   private static final int TIME_TAGGED_TYPE_OFFSET = 13;
   static final int SELECT_BIT = 0x80;
   private static final int MAX_OBJECT_BYTES = Asdu.ADDRESS_BYTES + 5 + TimeTag.BYTES;

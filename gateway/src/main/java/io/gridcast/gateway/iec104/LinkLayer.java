@@ -10,8 +10,9 @@ import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The controlling station's side of one IEC 60870-5-104 connection: framing, sequence numbers,
- * windows and timers. It has no socket or clock. Any {@link IOException} but a {@link
+ * One side of an IEC 60870-5-104 connection: framing, sequence numbers, windows and timers. {@link
+ * #startDataTransfer} makes it the controlling station, and {@link #awaitDataTransfer} the
+ * controlled one. It has no socket or clock. Any {@link IOException} but a {@link
  * MalformedAsduException} ends the connection.
  *
  * <p>A received I frame is acknowledged only after {@link #releaseFrame}, so the outstation keeps
@@ -30,6 +31,8 @@ public final class LinkLayer {
   private static final int S_FORMAT = 0x01;
   private static final int STARTDT_ACT = 0x07;
   private static final int STARTDT_CON = 0x0b;
+  private static final int STOPDT_ACT = 0x13;
+  private static final int STOPDT_CON = 0x23;
   private static final int TESTFR_ACT = 0x43;
   private static final int TESTFR_CON = 0x83;
   private static final byte[] NO_ASDU = new byte[0];
@@ -44,6 +47,11 @@ public final class LinkLayer {
   private final FrameWriter writer;
   private final Deque<Long> unacknowledgedSendTimes = new ArrayDeque<>();
   private boolean started;
+  private boolean isControlled;
+
+  /** STOPDT is confirmed once all sent I frames are acknowledged. */
+  private boolean isStopping;
+
   private long sentCount;
   private long receivedCount;
   private long releasedCount;
@@ -75,6 +83,12 @@ public final class LinkLayer {
   public boolean startDataTransfer(long nowNanos, long deadlineNanos) throws IOException {
     lastReceiveNanos = nowNanos;
     return sendActivation(STARTDT_ACT, STARTDT_CON, nowNanos, deadlineNanos);
+  }
+
+  /** Lets the peer start and stop data transfer. */
+  public void awaitDataTransfer(long nowNanos) {
+    lastReceiveNanos = nowNanos;
+    isControlled = true;
   }
 
   public boolean isStarted() {
@@ -154,6 +168,9 @@ public final class LinkLayer {
       input.get(body);
       lastReceiveNanos = nowNanos;
       if ((control & 1) == 0) {
+        if (isControlled && !started) {
+          throw new ProtocolException("an I frame arrived while data transfer is stopped");
+        }
         acceptSendSequence(control >> 1, nowNanos);
         acceptAcknowledgement(receiveSequence);
         return Asdu.decode(body);
@@ -163,6 +180,11 @@ public final class LinkLayer {
         acceptAcknowledgement(receiveSequence);
       } else {
         handleUnnumberedFrame(control);
+      }
+      if (isStopping && unacknowledgedSendTimes.isEmpty()) {
+        isStopping = false;
+        sendAcknowledgement(nowNanos);
+        writeFrame(STOPDT_CON, 0, NO_ASDU, Long.MAX_VALUE);
       }
     }
     return null;
@@ -197,7 +219,7 @@ public final class LinkLayer {
       throw new SocketTimeoutException(
           "no acknowledgement within t1=" + parameters.acknowledgementTimeout().toMillis() + " ms");
     }
-    if (started
+    if ((started || isControlled)
         && !isTestPending()
         && (!isDelivered(deliveryTargetCount - 1)
             || nowNanos - lastReceiveNanos >= parameters.idleTimeout().toNanos())) {
@@ -242,10 +264,15 @@ public final class LinkLayer {
   private void handleUnnumberedFrame(int control) throws IOException {
     if (control == TESTFR_ACT) {
       writeFrame(TESTFR_CON, 0, NO_ASDU, Long.MAX_VALUE);
-    } else if (control == STARTDT_ACT) { // An outstation that is also a controlling station.
+    } else if (control == STARTDT_ACT) { // An outstation may also be a controlling station.
       writeFrame(STARTDT_CON, 0, NO_ASDU, Long.MAX_VALUE);
+      started |= isControlled;
+      isStopping = false;
+    } else if (control == STOPDT_ACT && isControlled) {
+      started = false;
+      isStopping = true;
     } else if (control == awaitedConfirmation) {
-      started = true;
+      started |= !isControlled;
       deliveredCount = testedSentCount;
       awaitedConfirmation = 0;
     } else if (control != TESTFR_CON && control != STARTDT_CON) {

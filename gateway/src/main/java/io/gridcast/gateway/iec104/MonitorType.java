@@ -1,5 +1,6 @@
 package io.gridcast.gateway.iec104;
 
+import io.gridcast.grid.message.IecType;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
@@ -12,6 +13,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The process information in the monitoring direction that maps to point updates. */
@@ -31,15 +33,16 @@ public enum MonitorType {
   NORMALIZED_VALUE_WITHOUT_QUALITY(PointType.NORMALIZED, 21, -1, -1, 2);
 
   static final double NORMALIZED_SCALE = 32_768;
+  private static final MonitorType[] VALUES = values();
 
   /** A float preserves any decimal of this many digits, and 9 identify any float. */
   private static final int MIN_FLOAT_DIGITS = 6;
 
   private final PointType pointType;
-  private final int plainTypeId;
+  final int plainTypeId;
   private final int shortTimeTaggedTypeId;
-  private final int timeTaggedTypeId;
-  private final int elementBytes;
+  final int timeTaggedTypeId;
+  final int elementBytes;
 
   MonitorType(
       PointType pointType,
@@ -56,7 +59,7 @@ public enum MonitorType {
 
   /** Returns the type that {@code typeId} identifies, or null if it is none of these. */
   public static @Nullable MonitorType findType(int typeId) {
-    for (MonitorType type : values()) {
+    for (MonitorType type : VALUES) {
       if (typeId == type.plainTypeId
           || typeId == type.shortTimeTaggedTypeId
           || typeId == type.timeTaggedTypeId) {
@@ -64,6 +67,11 @@ public enum MonitorType {
       }
     }
     return null;
+  }
+
+  /** Returns the format of a listed point that is no command. */
+  static MonitorType getListedType(IecType type) {
+    return Objects.requireNonNull(findType(type.getTypeId()));
   }
 
   /** Returns whether {@code asdu}, which has this type, has time tags of 24 or 56 bits. */

@@ -1,5 +1,6 @@
 package io.gridcast.gateway.iec104;
 
+import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import java.nio.ByteBuffer;
@@ -22,6 +23,7 @@ public final class TimeTag {
   static final int SHORT_BYTES = 3;
 
   private static final int INVALID_BIT = 0x80;
+  private static final int SUBSTITUTED_BIT = 0x40;
   private static final int SUMMER_TIME_BIT = 0x80;
 
   /** A clock that was never set starts at the Unix epoch, which is in 1969 west of Greenwich. */
@@ -35,7 +37,37 @@ public final class TimeTag {
 
   private static final Duration MAX_WINTER_DURATION = Duration.ofDays(366);
 
+  /** A later year would read as 1969 or after. */
+  private static final Instant MAX_TIME = Instant.parse("2068-12-31T00:00:00Z");
+
+  /** What a time tag says about its own time. */
+  public enum Origin {
+    /** The device has recorded it. */
+    GENUINE,
+    /** The device gave none, so this is when the value or its quality became known. */
+    SUBSTITUTED,
+    INVALID
+  }
+
   private TimeTag() {}
+
+  /** Returns the time in microseconds since the Unix epoch, or 0 if it is invalid. */
+  static long readMicros(ByteBuffer input, ZoneId zone, Instant now) {
+    return readSourceTime(input, zone, now, new PointUpdate(PointId.ofNumber(0), 0))
+        .sourceTimeMicros();
+  }
+
+  static void writeTime(ByteBuffer output, Instant instant, ZoneId zone, Origin origin) {
+    int minuteIndex = output.position() + Short.BYTES;
+    writeTime(output, instant, zone);
+    int flags =
+        switch (instant.isAfter(MAX_TIME) ? Origin.INVALID : origin) {
+          case GENUINE -> 0;
+          case SUBSTITUTED -> SUBSTITUTED_BIT;
+          case INVALID -> INVALID_BIT;
+        };
+    output.put(minuteIndex, (byte) (output.get(minuteIndex) | flags));
+  }
 
   /**
    * Returns {@code update} with its source time, or without one if that is flagged invalid,

@@ -29,6 +29,7 @@ import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.RecordBatch;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.grid.message.RelayedCommand;
 import io.gridcast.grid.message.StandingClaim;
 import java.util.function.Function;
 
@@ -70,19 +71,15 @@ public final class GridStateMachine implements StateMachine {
       transaction.markEssential(); // A full group refuses only records, new points and lists.
     }
     if (update instanceof Command command) {
-      int console = requireRole(message, Role.CONSOLE, "send a command");
-      if (console == GridEvent.CommandIssued.EXTENSION_CONSOLE) {
-        throw new RejectedMessageException("console=" + console + " is reserved for extensions");
-      }
-      GridEvent.CommandIssued issued =
-          Commands.applyCommand(console, message, command, hooks, transaction);
-      boolean isBound = issued.command().binding() != null;
-      if (isBound || command.binding() != null) {
-        transaction.setStreamPayload(issued.command().encode());
-      }
-      return new Command.Receipt(
-              issued.commandNumber(), issued.expiryMicros(), isBound ? issued.computeChecksum() : 0)
-          .encode();
+      return applyCommand(requireCommander(message), message, command, transaction);
+    }
+    if (update instanceof RelayedCommand relayed) {
+      int console = requireCommander(message);
+      return RelayedCommands.applyOnce(
+          relayed,
+          message,
+          transaction,
+          plain -> applyCommand(console, message, plain, transaction));
     }
     if (update instanceof PointListUpdate step) {
       return PointLists.applyUpdate(message, step, hooks, transaction).encode();
@@ -96,6 +93,27 @@ public final class GridStateMachine implements StateMachine {
       return OperatorActions.applyUpdate(console, message, action, transaction).encode();
     }
     return applySubstationUpdate(message, update, transaction);
+  }
+
+  private static int requireCommander(Message message) {
+    int console = requireRole(message, Role.CONSOLE, "send a command");
+    if (console == GridEvent.CommandIssued.EXTENSION_CONSOLE) {
+      throw new RejectedMessageException("console=" + console + " is reserved for extensions");
+    }
+    return console;
+  }
+
+  private byte[] applyCommand(
+      int console, Message message, Command command, Transaction transaction) {
+    GridEvent.CommandIssued issued =
+        Commands.applyCommand(console, message, command, hooks, transaction);
+    boolean isBound = issued.command().binding() != null;
+    if (isBound || command.binding() != null) {
+      transaction.setStreamPayload(issued.command().encode());
+    }
+    return new Command.Receipt(
+            issued.commandNumber(), issued.expiryMicros(), isBound ? issued.computeChecksum() : 0)
+        .encode();
   }
 
   /** These name no substation: each applies to its authenticated sender's own state. */
@@ -166,6 +184,9 @@ public final class GridStateMachine implements StateMachine {
     }
     if (query instanceof GridQuery.ReadPointList read) {
       return PointLists.readPage(read, state).encode();
+    }
+    if (query instanceof GridQuery.ListPointLists list) {
+      return PointLists.listRevisions(list.range(), state).encode();
     }
     if (query instanceof GridQuery.ReadPointDefinition read) {
       ListedPoint listed = ListedPoints.readActive(state, substation).findPoint(read.point());

@@ -7,11 +7,13 @@ import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.ListedPoint;
+import io.gridcast.grid.message.Page;
 import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointList;
@@ -19,6 +21,7 @@ import io.gridcast.grid.message.PointListPage;
 import io.gridcast.grid.message.PointListPermission;
 import io.gridcast.grid.message.PointListStatus;
 import io.gridcast.grid.message.PointListUpdate;
+import io.gridcast.grid.message.PointRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,7 @@ import java.util.TreeMap;
 final class PointLists {
   private static final int DELETED_ROWS_PER_SWEEP = 1024;
   private static final int MOVED_ROWS_PER_SWEEP = 128;
+  private static final int REVISIONS_PER_PAGE = 128;
 
   /** Leaves room for the page's header. */
   private static final int MAX_PAGE_BYTES = StateMachine.MAX_QUERY_RESULT_BYTES - 256;
@@ -79,6 +83,26 @@ final class PointLists {
       definitions.add(decodeDefinition(row));
     }
     return new PointListPage(header.revision, header.getPointCount(), definitions);
+  }
+
+  static Page<PointListStatus> listRevisions(PointRange range, StateReader state) {
+    List<PointListStatus> entries = new ArrayList<>();
+    int substation = 0;
+    for (Map.Entry<byte[], byte[]> row :
+        state.scan(
+            Table.POINT_LISTS.createKey(range.firstSubstation()),
+            Table.POINT_LISTS.createKey(range.lastSubstation() + 1),
+            REVISIONS_PER_PAGE)) {
+      Decoder key = new Decoder(row.getKey());
+      key.getByte();
+      substation = key.getInt();
+      PointListRow header = new PointListRow(state, substation);
+      entries.add(
+          new PointListStatus(substation, false, header.revision, header.getPointCount(), ""));
+    }
+    boolean isLast = entries.size() < REVISIONS_PER_PAGE || substation == range.lastSubstation();
+    return new Page<>(
+        entries, isLast ? null : new PointRange(substation + 1, null, range.lastSubstation()));
   }
 
   private static void requirePermission(ClientId sender, StateReader state) {

@@ -39,7 +39,8 @@ enum Table {
   POINT_LISTS,
   POINT_DEFINITIONS,
   POINT_NAMES,
-  POINT_LIST_EDITORS;
+  POINT_LIST_EDITORS,
+  RELAYED_COMMANDS;
 
   byte[] createKey(int clientIndex) {
     return createPrefix(clientIndex, 0).toBytes();

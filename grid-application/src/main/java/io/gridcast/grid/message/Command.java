@@ -364,6 +364,14 @@ public record Command(
     encoder.putFixedBytes(attachment);
   }
 
+  static Command readNested(Decoder decoder) {
+    RequestType type = RequestType.readHeader(decoder);
+    if (type != RequestType.COMMAND) {
+      throw new MalformedDataException("type=" + type + " is not a command");
+    }
+    return readBody(decoder);
+  }
+
   static Command readBody(Decoder decoder) {
     int control = decoder.getByte();
     int typeCode = (control & ~(DEADLINE_FLAG | OPERATOR_FLAG | BINDING_FLAG)) >> 2;

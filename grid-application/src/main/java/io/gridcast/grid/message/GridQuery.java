@@ -349,6 +349,29 @@ public sealed interface GridQuery<R> extends Encodable {
     }
   }
 
+  /** Lists the revision of each point list, also of one that was removed. */
+  record ListPointLists(PointRange range) implements RangeQuery<PointListStatus> {
+    @Override
+    public ListPointLists withRange(PointRange newRange) {
+      return new ListPointLists(newRange);
+    }
+
+    @Override
+    public Page<PointListStatus> decodeResult(byte[] bytes) {
+      return Page.decode(
+          bytes,
+          decoder -> {
+            RequestType.readHeader(decoder);
+            return PointListStatus.readBody(decoder);
+          });
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.LIST_POINT_LISTS.writeHeader(encoder).put(range);
+    }
+  }
+
   static GridQuery<?> decode(byte[] bytes) {
     return GridFormat.decode(bytes, GridQuery::readFrom);
   }
@@ -383,6 +406,7 @@ public sealed interface GridQuery<R> extends Encodable {
           new ListPendingCommands(PointRange.readBody(substation, decoder));
       case LIST_SELECTIONS -> new ListSelections(PointRange.readBody(substation, decoder));
       case READ_ALARM -> new ReadAlarm(substation, PointId.readFrom(decoder));
+      case LIST_POINT_LISTS -> new ListPointLists(PointRange.readBody(substation, decoder));
       case READ_POINT_LIST -> new ReadPointList(substation, decoder.getInt());
       case READ_POINT_DEFINITION -> new ReadPointDefinition(substation, PointId.readFrom(decoder));
       default -> throw new MalformedDataException("type=" + type + " is not a query");

@@ -14,6 +14,7 @@ public sealed interface GridUpdate<R> extends Encodable
     permits PointUpdate,
         Command,
         KeyedCommand,
+        RelayedCommand,
         CommandClaim,
         StandingClaim,
         CommandResult,
@@ -46,6 +47,7 @@ public sealed interface GridUpdate<R> extends Encodable
       case POINT_UPDATE -> PointUpdate.readBody(decoder);
       case COMMAND -> Command.readBody(decoder);
       case KEYED_COMMAND -> KeyedCommand.readBody(decoder);
+      case RELAYED_COMMAND -> RelayedCommand.readBody(decoder);
       case COMMAND_CLAIM -> CommandClaim.readBody(decoder);
       case STANDING_CLAIM -> StandingClaim.readBody(decoder);
       case COMMAND_RESULT -> CommandResult.readBody(decoder);

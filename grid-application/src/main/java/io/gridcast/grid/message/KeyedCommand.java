@@ -2,7 +2,6 @@ package io.gridcast.grid.message;
 
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
-import io.gridcast.base.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +47,10 @@ public record KeyedCommand(String key, Command command)
 
   @Override
   public @Nullable Receipt decodeRejection(String reason, long timestampMicros) {
+    return parseDuplicateReason(reason);
+  }
+
+  static @Nullable Receipt parseDuplicateReason(String reason) {
     if (!reason.startsWith(DUPLICATE_PREFIX)) {
       return null;
     }
@@ -65,10 +68,6 @@ public record KeyedCommand(String key, Command command)
 
   static KeyedCommand readBody(Decoder decoder) {
     String key = GridFormat.getShortText(decoder);
-    RequestType type = RequestType.readHeader(decoder);
-    if (type != RequestType.COMMAND) {
-      throw new MalformedDataException("type=" + type + " is not a command");
-    }
-    return new KeyedCommand(key, Command.readBody(decoder));
+    return new KeyedCommand(key, Command.readNested(decoder));
   }
 }

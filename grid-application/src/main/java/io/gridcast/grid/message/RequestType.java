@@ -49,7 +49,9 @@ enum RequestType {
   READ_POINT_LIST,
   READ_POINT_DEFINITION,
   LIST_PENDING_COMMANDS,
-  LIST_SELECTIONS;
+  LIST_SELECTIONS,
+  RELAYED_COMMAND,
+  LIST_POINT_LISTS;
 
   private static final RequestType[] VALUES = values();
 

@@ -75,6 +75,12 @@ public final class FleetCursor {
     return this == START;
   }
 
+  /** Returns the number of the next event of {@code group}, or 0 if that has not started. */
+  public long getNextSequence(int group) {
+    GroupPosition position = findPosition(group);
+    return position == null ? 0 : position.stream().nextSequence();
+  }
+
   @Nullable GroupPosition findPosition(int group) {
     return positions.stream()
         .filter(position -> position.stream().group() == group)

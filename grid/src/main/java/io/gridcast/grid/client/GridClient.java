@@ -23,6 +23,7 @@ import io.gridcast.grid.message.KeyedCommand;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.RelayedCommand;
 import io.gridcast.grid.message.StandingClaim;
 import io.gridcast.grid.message.TagSet;
 import io.gridcast.protocol.StreamId;
@@ -78,6 +79,7 @@ public final class GridClient {
   public <R> CompletableFuture<Committed<R>> submitUpdate(GridUpdate<R> update) {
     SendOptions updateOptions = options;
     GridUpdate<?> content = update instanceof KeyedCommand keyed ? keyed.command() : update;
+    content = update instanceof RelayedCommand relayed ? relayed.command() : content;
     if (content instanceof Command command) {
       Duration lifetime = Duration.ofMillis(command.lifetimeMillis());
       updateOptions =
@@ -198,6 +200,11 @@ public final class GridClient {
   public CompletableFuture<KeyedCommand.Receipt> sendKeyedCommand(KeyedCommand keyed) {
     return sendWithDeadline(keyed.command(), timed -> new KeyedCommand(keyed.key(), timed))
         .thenApply(Committed::value);
+  }
+
+  /** Like {@link #sendCommand}, for the command of an IEC 104 master. */
+  public CompletableFuture<KeyedCommand.Receipt> sendRelayedCommand(RelayedCommand relayed) {
+    return sendWithDeadline(relayed.command(), relayed::withCommand).thenApply(Committed::value);
   }
 
   private <R> CompletableFuture<Committed<R>> sendWithDeadline(

@@ -1,0 +1,172 @@
+package io.gridcast.gateway.server;
+
+import io.gridcast.gateway.iec104.Asdu;
+import io.gridcast.gateway.iec104.ControlObject;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.RelayedCommand;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One master's commands to one point, during one data transfer. A positive confirmation means that
+ * the outstation has accepted the command, and a negative one that it is not carried out. IEC 104
+ * has no third answer, so an unknown outcome gets none.
+ */
+final class PointControl {
+  private static final long UNSENT = Long.MAX_VALUE;
+
+  private final ServerContext context;
+  private final CommandRelay relay;
+  private final MasterSession session;
+  private final CommandRelay.Target target;
+
+  /** The last request, unless its outcome was unknown. */
+  private @Nullable Asdu lastRequest;
+
+  private long confirmationFrame = UNSENT;
+
+  /**
+   * The last request, if that was a select. Its failure or expiry must not allow a direct operate.
+   */
+  private @Nullable ControlObject lastSelect;
+
+  private boolean isSelectPending;
+  private long selectionEndNanos = Long.MIN_VALUE;
+
+  /** See {@link RelayedCommand#confirmedNumber}. */
+  private long confirmedNumber;
+
+  PointControl(
+      ServerContext context,
+      CommandRelay relay,
+      MasterSession session,
+      CommandRelay.Target target) {
+    this.context = context;
+    this.relay = relay;
+    this.session = session;
+    this.target = target;
+  }
+
+  boolean isSelecting() {
+    return isSelectPending || context.nowNanos < selectionEndNanos;
+  }
+
+  void handleRequest(Asdu request, ControlObject object) {
+    if (lastRequest != null && !session.isAcknowledged(confirmationFrame)) {
+      // The master cannot have seen the answer, and would take a copy's refusal for it.
+      if (request.causeOctet() != lastRequest.causeOctet()
+          || !request.hasSameObjects(lastRequest)) {
+        session.refuseRequest(request, "the point's previous command is not yet confirmed");
+      }
+      return;
+    }
+    lastRequest = request;
+    confirmationFrame = UNSENT;
+    ControlObject select = lastSelect;
+    boolean isCancel = request.getCause() == Asdu.CAUSE_DEACTIVATION;
+    if (!target.station().group.isReachable() || relay.isFull()) {
+      refuseRequest(request, "the group is unreachable, or too many commands are in progress");
+    } else if (relay.isSelectedByOther(target, this)) {
+      refuseRequest(request, "another connection has selected the point");
+    } else if (object.isSelect() && !isCancel) {
+      selectPoint(request, object);
+    } else if (select == null && !isCancel) {
+      executeCommand(request, object, Command.Action.DIRECT_OPERATE);
+    } else if (select == null || !isSelecting()) {
+      lastSelect = null;
+      refuseRequest(request, "this connection has no selection of the point, or it has expired");
+    } else if (isCancel) {
+      cancelSelection(select, run -> answerRequest(request, run));
+    } else if (object.matchesSelect(select)) {
+      endSelection();
+      executeCommand(request, object, Command.Action.OPERATE);
+    } else {
+      cancelSelection(select, run -> {});
+      refuseRequest(request, "it differs from its select");
+    }
+  }
+
+  /** Releases the point at the outstation, once a pending select has its result. */
+  void releaseSelection() {
+    if (lastSelect != null && !isSelectPending && isSelecting()) {
+      cancelSelection(lastSelect, run -> {});
+    }
+  }
+
+  private void selectPoint(Asdu request, ControlObject object) {
+    lastSelect = object;
+    isSelectPending = true;
+    relay.setSelector(target, this);
+    long endNanos = context.nowNanos + context.settings.selectionLifetime().toNanos();
+    submitCommand(
+        object,
+        Command.Action.SELECT,
+        run -> {
+          isSelectPending = false;
+          boolean isAccepted = run.getOutcome() == CommandRun.Outcome.ACCEPTED;
+          selectionEndNanos = isAccepted ? endNanos : Long.MIN_VALUE;
+          // No execute can follow an unknown select, so that is a refusal too.
+          confirmRequest(request, isAccepted);
+          if (session.isClosed()) {
+            releaseSelection();
+          }
+        });
+  }
+
+  private void executeCommand(Asdu request, ControlObject object, Command.Action action) {
+    submitCommand(
+        object,
+        action,
+        run -> {
+          answerRequest(request, run);
+          if (run.getOutcome() == CommandRun.Outcome.ACCEPTED) {
+            session.queue.addResponse(request.withCause(Asdu.CAUSE_ACTIVATION_TERMINATION));
+            // A copy of an operate would have no selection, and must not become a direct operate.
+            confirmedNumber = action == Command.Action.DIRECT_OPERATE ? run.getCommandNumber() : 0;
+          }
+        });
+  }
+
+  private void cancelSelection(ControlObject select, Consumer<CommandRun> listener) {
+    endSelection();
+    submitCommand(select, Command.Action.CANCEL, listener);
+  }
+
+  private void endSelection() {
+    lastSelect = null;
+    selectionEndNanos = Long.MIN_VALUE;
+  }
+
+  private void submitCommand(
+      ControlObject object, Command.Action action, Consumer<CommandRun> listener) {
+    Duration lifetime =
+        action == Command.Action.SELECT
+            ? context.settings.selectionLifetime()
+            : context.settings.commandLifetime();
+    RelayedCommand relayed = object.toCommand(target.station().substation, action, confirmedNumber);
+    Command command =
+        relayed.command().withLifetime((int) lifetime.toMillis()).withOperator(session.name);
+    relay.startRun(target.station(), relayed.withCommand(command), listener);
+  }
+
+  private void answerRequest(Asdu request, CommandRun run) {
+    if (run.getOutcome() == CommandRun.Outcome.UNKNOWN) {
+      lastRequest = null;
+    } else {
+      confirmRequest(request, run.getOutcome() == CommandRun.Outcome.ACCEPTED);
+    }
+  }
+
+  private void refuseRequest(Asdu request, String reason) {
+    session.logRefusal(request, reason);
+    confirmRequest(request, false);
+  }
+
+  private void confirmRequest(Asdu request, boolean isPositive) {
+    int cause = request.getConfirmationCause();
+    session.queue.addResponse(
+        isPositive ? request.withCause(cause) : request.createRefusal(cause),
+        frameNumber -> confirmationFrame = frameNumber);
+  }
+}

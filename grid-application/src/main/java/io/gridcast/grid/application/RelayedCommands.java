@@ -1,0 +1,175 @@
+package io.gridcast.grid.application;
+
+import io.gridcast.api.Message;
+import io.gridcast.api.RejectedMessageException;
+import io.gridcast.api.StateReader;
+import io.gridcast.api.Transaction;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.CommandState;
+import io.gridcast.grid.message.GridFormat;
+import io.gridcast.grid.message.KeyedCommand;
+import io.gridcast.grid.message.ListedPoint;
+import io.gridcast.grid.message.PointDefinition;
+import io.gridcast.grid.message.Pulse;
+import io.gridcast.grid.message.RelayedCommand;
+import java.util.function.Function;
+
+/** Turns a {@link RelayedCommand} into a plain command, unless it may repeat an earlier one. */
+final class RelayedCommands {
+  /**
+   * A point's last relayed execute, of any console. Its size is fixed, so replacing it changes no
+   * console's usage.
+   *
+   * @param valueBits those of the raw value
+   * @param maxTagMicros the highest time tag of the point's executes
+   */
+  private record LastExecute(
+      Command.Receipt receipt,
+      long timestampMicros,
+      long valueBits,
+      long tagMicros,
+      long maxTagMicros)
+      implements Encodable {
+    static LastExecute readFrom(Decoder decoder) {
+      GridFormat.checkVersion(decoder);
+      return new LastExecute(
+          new Command.Receipt(decoder.getLong(), decoder.getLong(), decoder.getLong()),
+          decoder.getLong(),
+          decoder.getLong(),
+          decoder.getLong(),
+          decoder.getLong());
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      GridFormat.putVersion(encoder).putLong(receipt.commandNumber());
+      encoder.putLong(receipt.expiryMicros()).putLong(receipt.checksum()).putLong(timestampMicros);
+      encoder.putLong(valueBits).putLong(tagMicros).putLong(maxTagMicros);
+    }
+  }
+
+  private RelayedCommands() {}
+
+  static byte[] applyOnce(
+      RelayedCommand relayed,
+      Message message,
+      Transaction transaction,
+      Function<Command, byte[]> applier) {
+    Command command = relayed.command();
+    if (command.action() == Command.Action.SELECT || command.action() == Command.Action.CANCEL) {
+      return applier.apply(convertCommand(relayed, message, transaction));
+    }
+    byte[] key = Table.RELAYED_COMMANDS.createKey(command.substation(), command.point());
+    byte[] stored = transaction.get(key);
+    LastExecute last = stored == null ? null : GridFormat.decode(stored, LastExecute::readFrom);
+    if (last != null && mayRepeat(relayed, last, message, transaction)) {
+      throw new RejectedMessageException(KeyedCommand.formatDuplicateReason(last.receipt()));
+    }
+    long tagMicros = relayed.timeTagMicros();
+    long maxTagMicros = last == null ? 0 : last.maxTagMicros();
+    if (tagMicros != 0 && tagMicros <= maxTagMicros) {
+      throw createRejection(command, "has had a command with the same or a later time tag");
+    }
+    if (tagMicros == 0
+        && command.action() == Command.Action.DIRECT_OPERATE
+        && transaction.getRollbackMicros() != 0
+        && message.timestampMicros() - transaction.getRollbackMicros()
+            < RelayedCommand.REPEAT_WINDOW_MICROS) {
+      throw createRejection(
+          command,
+          "needs a selection or a time tag for 60 s: the group may have lost its last commands");
+    }
+    byte[] result = applier.apply(convertCommand(relayed, message, transaction));
+    LastExecute next =
+        new LastExecute(
+            command.decodeResult(result),
+            message.timestampMicros(),
+            Double.doubleToLongBits(command.value()),
+            tagMicros,
+            Math.max(tagMicros, maxTagMicros));
+    transaction.put(key, next.encode());
+    return result;
+  }
+
+  /** An operate without a time tag is new, since each one uses up a selection. */
+  private static boolean mayRepeat(
+      RelayedCommand relayed, LastExecute last, Message message, StateReader state) {
+    Command command = relayed.command();
+    if (last.valueBits() != Double.doubleToLongBits(command.value())
+        || last.tagMicros() != relayed.timeTagMicros()) {
+      return false;
+    }
+    long number = last.receipt().commandNumber();
+    return relayed.timeTagMicros() != 0
+        || (command.action() == Command.Action.DIRECT_OPERATE
+            && relayed.confirmedNumber() != number
+            && message.timestampMicros() - last.timestampMicros()
+                < RelayedCommand.REPEAT_WINDOW_MICROS
+            && mayHaveExecuted(command.substation(), number, state));
+  }
+
+  private static boolean mayHaveExecuted(int substation, long commandNumber, StateReader state) {
+    CommandState command = Commands.findCommand(substation, commandNumber, state);
+    CommandResult result = command == null ? null : command.result();
+    return result == null
+        || result.status() == CommandResult.Status.SUCCEEDED
+        || result.status() == CommandResult.Status.UNKNOWN;
+  }
+
+  private static Command convertCommand(
+      RelayedCommand relayed, Message message, StateReader state) {
+    Command raw = relayed.command();
+    ListedPoint listed = ListedPoints.readActive(state, raw.substation()).requirePoint(raw.point());
+    if (listed == null) {
+      throw createRejection(raw, "is in no point list");
+    }
+    PointDefinition definition = listed.definition();
+    if (definition.type().getPointType() != relayed.type().getPointType()) {
+      throw createRejection(raw, "has type=" + definition.type() + ", not " + relayed.type());
+    }
+    if (relayed.pulse() != Pulse.DEFAULT && relayed.pulse() != definition.pulse()) {
+      throw createRejection(raw, "has pulse=" + definition.pulse() + ", not " + relayed.pulse());
+    }
+    return new Command(
+        raw.substation(),
+        raw.point(),
+        raw.action(),
+        raw.type(),
+        raw.state(),
+        raw.type() == Command.Type.SET_POINT
+            ? definition.scaling().computeValue(raw.value())
+            : raw.value(),
+        raw.lifetimeMillis(),
+        computeDeadline(relayed, message, state),
+        raw.attachment(),
+        raw.operator());
+  }
+
+  /** A rollback may have withdrawn the row of an execute with an earlier time tag. */
+  private static long computeDeadline(RelayedCommand relayed, Message message, StateReader state) {
+    Command command = relayed.command();
+    long tagMicros = relayed.timeTagMicros();
+    if (tagMicros == 0) {
+      return command.deadlineMicros();
+    }
+    long ageMillis = (message.timestampMicros() - tagMicros) / 1000;
+    if (Math.abs(ageMillis) >= command.lifetimeMillis() || tagMicros < state.getRollbackMicros()) {
+      throw createRejection(
+          command,
+          "got a time tag with ageMillis="
+              + ageMillis
+              + "; it must be within lifetimeMillis="
+              + command.lifetimeMillis()
+              + " and the group's epoch. Check the master's clock and time zone");
+    }
+    return command.computeExpiry(tagMicros);
+  }
+
+  private static RejectedMessageException createRejection(Command command, String reason) {
+    return new RejectedMessageException("point=" + command.point() + " " + reason);
+  }
+}
