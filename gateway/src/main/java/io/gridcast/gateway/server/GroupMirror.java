@@ -179,6 +179,7 @@ final class GroupMirror {
       return;
     }
     if (update instanceof PointListStatus status && status.isChanged()) {
+      getStation(status.substation()).handleListChange();
       lists.requestCheck();
     } else if (sender.role() == Role.SUBSTATION) {
       applyUpdate(getStation(sender.index()), update, timestampMicros);

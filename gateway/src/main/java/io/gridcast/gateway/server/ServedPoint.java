@@ -2,6 +2,7 @@ package io.gridcast.gateway.server;
 
 import io.gridcast.gateway.iec104.MonitorEncoder;
 import io.gridcast.grid.message.IecType;
+import io.gridcast.grid.message.PointLabel;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.Quality;
 import java.util.Objects;
@@ -17,8 +18,12 @@ final class ServedPoint {
 
   final int address;
 
-  /** Null unless the point is in the list. A list that adds it then needs no snapshot. */
+  /** Null unless the point is in the list, which may arrive after its value. */
   private @Nullable IecType listedType;
+
+  // While an import moves values between addresses, only the name says whose value it is.
+  private long listedNameHash;
+  private long valueNameHash;
 
   private double rawValue;
   private PointType valueType = PointType.UNSPECIFIED;
@@ -53,12 +58,22 @@ final class ServedPoint {
     reportedBits = NO_VALUE_BITS;
   }
 
+  void setListedName(String name) {
+    listedNameHash = hashName(name);
+  }
+
   boolean hasDeadline() {
     return hasDeadline;
   }
 
   void setValue(
-      double newValue, PointType type, Quality quality, long newTimeMicros, boolean isFromGateway) {
+      PointLabel label,
+      PointType type,
+      Quality quality,
+      long newTimeMicros,
+      boolean isFromGateway) {
+    double newValue = label.rawValue();
+    valueNameHash = hashName(label.name());
     isSourceTimeNew |= newTimeMicros != sourceTimeMicros || newValue != rawValue;
     rawValue = newValue;
     valueType = type;
@@ -82,7 +97,9 @@ final class ServedPoint {
   /** Makes the current state the reported one, and returns whether that has changed. */
   boolean updateReport(boolean isTopical) {
     Quality quality = new Quality(qualityBits);
-    int bits = (isTopical ? quality : quality.withFlag(Quality.Flag.NOT_TOPICAL)).bits();
+    boolean isOwnValue = valueNameHash == listedNameHash;
+    int bits =
+        (isTopical && isOwnValue ? quality : quality.withFlag(Quality.Flag.NOT_TOPICAL)).bits();
     double value = matchesList(valueType) ? rawValue : Double.NaN;
     boolean isChanged = bits != reportedBits || Double.compare(value, reportedValue) != 0;
     reportedValue = value;
@@ -103,5 +120,14 @@ final class ServedPoint {
   MonitorEncoder.Value createFinalReport() {
     return new MonitorEncoder.Value(
         address, getListedType(), reportedValue, new Quality(NO_VALUE_BITS));
+  }
+
+  /** FNV-1a. Similar names often have the same {@link String#hashCode}. */
+  private static long hashName(String name) {
+    long hash = 0xcbf29ce484222325L;
+    for (int index = 0; index < name.length(); index++) {
+      hash = (hash ^ name.charAt(index)) * 0x100000001b3L;
+    }
+    return hash;
   }
 }

@@ -8,15 +8,13 @@ import io.gridcast.grid.client.FleetEvent;
 import io.gridcast.grid.message.Evidence;
 import io.gridcast.grid.message.IecType;
 import io.gridcast.grid.message.PointDefinition;
-import io.gridcast.grid.message.PointId;
-import io.gridcast.grid.message.PointLabel;
-import io.gridcast.grid.message.PointList;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One substation as the masters see it. It reports each change of a listed point at once. */
 final class Station {
-  /** A gateway can publish points that the group does not store. */
-  private static final int MAX_POINT_COUNT = 2 * PointList.MAX_POINT_COUNT;
-
   final int substation;
   final MonitorEncoder encoder;
   final GroupMirror group;
@@ -81,7 +76,7 @@ final class Station {
       context.log.writeLine(
           "substation-" + substation + " is not served: give it a --common-address that is free");
     }
-    Map<Integer, IecType> monitorTypes = new HashMap<>();
+    Map<Integer, PointDefinition> monitored = new HashMap<>();
     commandTypes = new HashMap<>();
     for (PointDefinition definition : isServed() ? definitions : List.<PointDefinition>of()) {
       if (definition.address() > Asdu.MAX_OBJECT_ADDRESS) {
@@ -91,14 +86,16 @@ final class Station {
                 + " has addresses over "
                 + Asdu.MAX_OBJECT_ADDRESS
                 + ", which are not served");
+      } else if (definition.type().isCommand()) {
+        commandTypes.put(definition.address(), definition.type());
       } else {
-        (definition.type().isCommand() ? commandTypes : monitorTypes)
-            .put(definition.address(), definition.type());
+        monitored.put(definition.address(), definition);
       }
     }
     List<Asdu> finalReports = new ArrayList<>();
     for (ServedPoint point : points.values()) {
-      if (point.isListed() && point.getListedType() != monitorTypes.get(point.address)) {
+      PointDefinition next = monitored.get(point.address);
+      if (point.isListed() && (next == null || next.type() != point.getListedType())) {
         if (!MonitorEncoder.isEventOnly(point.getListedType())) {
           finalReports.add(encodeReport(point.createFinalReport(), 0, context.wallTime));
         }
@@ -106,18 +103,18 @@ final class Station {
       }
     }
     AsduPacker.packAll(finalReports).forEach(sink::addReport);
-    polledPoints = addListedPoints(monitorTypes);
+    polledPoints = addListedPoints(monitored.values());
     reportDifferences();
   }
 
   void applySnapshotPoint(FleetEvent.Point entry) {
     PointState state = entry.point().state();
-    ServedPoint point = findOrAddPoint(state.point());
-    if (point == null) {
+    if (state.label() == null) {
       return;
     }
+    ServedPoint point = points.computeIfAbsent(state.point().number(), ServedPoint::new);
     point.setValue(
-        getRawValue(state.value(), state.label()),
+        state.label(),
         state.type(),
         state.quality(),
         state.sourceTimeMicros(),
@@ -130,16 +127,23 @@ final class Station {
 
   /** {@code isNew} is false for an event that the masters may have had in an earlier history. */
   void applyUpdate(PointUpdate update, long timestampMicros, boolean isNew) {
-    ServedPoint point = findOrAddPoint(update.point());
-    if (point == null) {
+    if (update.label() == null) { // It is not listed, though the server's list may say so.
+      ServedPoint unlisted = points.get(update.point().number());
+      if (unlisted != null) {
+        unlisted.markNotTopical();
+        if (unlisted.isListed()) {
+          reportChange(unlisted, false, context.wallTime);
+        }
+      }
       return;
     }
+    ServedPoint point = points.computeIfAbsent(update.point().number(), ServedPoint::new);
     if (update.derivation() != null) {
       // Before the value is set, or the end of a lapse would report it with another time.
       extendDeadline(timestampMicros, update.derivation().topicalMillis());
     }
     point.setValue(
-        getRawValue(update.value(), update.label()),
+        update.label(),
         update.type(),
         update.quality(),
         update.sourceTimeMicros(),
@@ -154,6 +158,7 @@ final class Station {
   void applyLateUpdate(PointUpdate update) {
     ServedPoint point = points.get(update.point().number());
     if (point == null
+        || update.label() == null
         || !point.isListed()
         || isMeasurement(point)
         || !MonitorEncoder.hasTimeTag(point.getListedType())
@@ -165,7 +170,7 @@ final class Station {
         new MonitorEncoder.Value(
             point.address,
             point.getListedType(),
-            getRawValue(update.value(), update.label()),
+            update.label().rawValue(),
             update.quality().withFlag(Quality.Flag.NOT_TOPICAL));
     sink.addReport(encodeReport(event, update.sourceTimeMicros(), context.wallTime));
     if (!MonitorEncoder.isEventOnly(point.getListedType())) {
@@ -200,6 +205,18 @@ final class Station {
     reportDifferences();
   }
 
+  /**
+   * An import can move a program's value without an update, and an unlisted point has none. The
+   * snapshot that follows gives each value again.
+   */
+  void handleListChange() {
+    points.values().removeIf(point -> !point.isListed());
+    points.values().stream()
+        .filter(point -> !point.hasDeadline())
+        .forEach(ServedPoint::markNotTopical);
+    reportDifferences();
+  }
+
   /** A point that the next snapshot lacks stays not topical. */
   void discardValues() {
     points.values().removeIf(point -> !point.isListed());
@@ -223,18 +240,18 @@ final class Station {
     AsduPacker.packAll(reports).forEach(sink::addReport);
   }
 
-  private List<ServedPoint> addListedPoints(Map<Integer, IecType> types) {
-    List<ServedPoint> polled = new ArrayList<>(types.size());
-    types.forEach(
-        (address, type) -> {
-          ServedPoint point = points.computeIfAbsent(address, ServedPoint::new);
-          if (!point.isListed()) {
-            point.setListedType(type);
-          }
-          if (!MonitorEncoder.isEventOnly(type)) {
-            polled.add(point);
-          }
-        });
+  private List<ServedPoint> addListedPoints(Collection<PointDefinition> definitions) {
+    List<ServedPoint> polled = new ArrayList<>(definitions.size());
+    for (PointDefinition definition : definitions) {
+      ServedPoint point = points.computeIfAbsent(definition.address(), ServedPoint::new);
+      if (!point.isListed()) {
+        point.setListedType(definition.type());
+      }
+      point.setListedName(definition.name());
+      if (!MonitorEncoder.isEventOnly(definition.type())) {
+        polled.add(point);
+      }
+    }
     polled.sort(
         Comparator.comparing(ServedPoint::getListedType).thenComparingInt(point -> point.address));
     return polled;
@@ -262,12 +279,6 @@ final class Station {
     return group.isCurrent() && (hasHeartbeat || !point.hasDeadline());
   }
 
-  private @Nullable ServedPoint findOrAddPoint(PointId id) {
-    return id.hasNumber() && points.size() < MAX_POINT_COUNT
-        ? points.computeIfAbsent(id.number(), ServedPoint::new)
-        : points.get(id.number());
-  }
-
   /** A polled value is none, nor the group's notice that a value is no longer topical. */
   private static boolean isChangeReport(PointUpdate update) {
     return update.derivation() == null
@@ -277,10 +288,6 @@ final class Station {
 
   private static boolean isMeasurement(ServedPoint point) {
     return point.getListedType().getPointType().isMeasurement();
-  }
-
-  private static double getRawValue(double value, @Nullable PointLabel label) {
-    return label == null ? value : label.rawValue();
   }
 
   private static Instant toInstant(long micros) {

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.api.ClientId;
 import io.gridcast.gateway.iec104.Asdu;
 import io.gridcast.grid.message.IecType;
-import io.gridcast.grid.message.PointId;
-import io.gridcast.grid.message.PointUpdate;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,7 +15,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MasterConnectionTest extends ServerFixture {
   private static final String STOPDT_ACT = "680413000000";
   private static final String TESTFR_ACT = "680443000000";
-  private static final PointId POINT = PointId.ofNumber(1);
 
   private SimulatedMaster other;
 
@@ -75,7 +72,7 @@ class MasterConnectionTest extends ServerFixture {
   @Test
   void aBacklogFillsItsFramesAndDelaysNoOtherStation() throws IOException {
     appendChanges(3000);
-    fleet.appendEvent(ClientId.ofSubstation(4), new PointUpdate(POINT, 1));
+    fleet.appendEvent(ClientId.ofSubstation(4), createUpdate(1, 1));
     fleet.advanceTime(1);
 
     List<String> lines = other.takeLines();
@@ -140,7 +137,7 @@ class MasterConnectionTest extends ServerFixture {
 
   private void appendChanges(int count) {
     for (int value = 0; value < count; value++) {
-      fleet.appendEvent(SUBSTATION, new PointUpdate(POINT, value));
+      fleet.appendEvent(SUBSTATION, createUpdate(1, value));
     }
   }
 }

@@ -14,6 +14,7 @@ import io.gridcast.grid.message.IecType;
 import io.gridcast.grid.message.LateUpdate;
 import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointLabel;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
@@ -176,9 +177,7 @@ class ServedValuesTest extends ServerFixture {
   void aLateEventIsFollowedByTheCurrentValue() throws IOException {
     publishValue(501, 2);
     startServer(List.of(BREAKER));
-    fleet.appendEvent(
-        SUBSTATION,
-        new LateUpdate(new PointUpdate(BREAKER.getPoint(), 1).withSourceTime(1_000_000)));
+    fleet.appendEvent(SUBSTATION, new LateUpdate(createUpdate(501, 1).withSourceTime(1_000_000)));
 
     assertThat(takeLines()).containsExactly(GOOD_OFF + " not_topical", GOOD_ON);
   }
@@ -268,16 +267,20 @@ class ServedValuesTest extends ServerFixture {
     fleet.importList(
         STATION,
         List.of(kept, createPoint(3, IecType.M_ME_NC_1), createPoint(4, IecType.M_ME_NC_1)));
-    assertThat(takeLines())
-        .containsExactly(
+    List<String> lines = takeLines();
+    assertThat(lines)
+        .contains(
             "3 type=1 cause=3 2=1.0 invalid not_topical",
-            "3 type=1 cause=3 3=1.0 invalid not_topical",
-            "3 type=13 cause=3 3=0.0 invalid", // It has the old list's type until the snapshot.
-            "3 type=13 cause=3 4=1.0",
-            "3 type=13 cause=3 3=1.0");
+            "3 type=1 cause=3 3=1.0 invalid not_topical")
+        .filteredOn(line -> !line.endsWith("not_topical") && !line.endsWith("invalid"))
+        .containsExactlyInAnyOrder(
+            "3 type=1 cause=3 1=1.0", "3 type=13 cause=3 3=1.0", "3 type=13 cause=3 4=1.0");
 
     fleet.importList(STATION, List.of());
-    assertThat(takeLines()).hasSize(3).allMatch(line -> line.contains("invalid"));
+    assertThat(takeLines())
+        .allMatch(line -> line.endsWith("not_topical"))
+        .filteredOn(line -> line.contains("invalid"))
+        .hasSize(3);
     master.sendRequest(Asdu.createInterrogation(STATION));
     assertThat(takeLines()).containsExactly("3 type=100 cause=46 negative");
   }
@@ -290,6 +293,29 @@ class ServedValuesTest extends ServerFixture {
     publishValue(501, 2);
 
     assertThat(takeLines()).containsExactly(GOOD_ON);
+  }
+
+  @Test
+  void aValueThatAnImportMovesIsNotGoodAtItsOldAddress() throws IOException {
+    startServer(List.of(new PointDefinition(1, "Q0", IecType.M_SP_NA_1)));
+    fleet.applyUpdate(SUBSTATION, new PointUpdate(PointId.parse("Q0"), 1));
+    takeLines();
+
+    fleet.importList(
+        STATION,
+        List.of(
+            new PointDefinition(1, "Q8", IecType.M_SP_NA_1),
+            new PointDefinition(2, "Q0", IecType.M_SP_NA_1)));
+    takeLines();
+    // A snapshot that precedes the move has the value with its former name.
+    fleet.appendEvent(
+        SUBSTATION,
+        createUpdate(1, 1).withLabel(1, PointType.SINGLE, new PointLabel("Q0", "", 1, null, 0)));
+    takeLines();
+    master.sendRequest(Asdu.createInterrogation(STATION));
+
+    assertThat(takeLines())
+        .contains("3 type=1 cause=20 1=1.0 not_topical", "3 type=1 cause=20 2=1.0");
   }
 
   private void acquireLease(long leaseId) {

@@ -4,6 +4,8 @@ import io.gridcast.api.ClientId;
 import io.gridcast.grid.message.IecType;
 import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointLabel;
+import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import java.io.IOException;
 import java.util.List;
@@ -21,6 +23,12 @@ abstract class ServerFixture {
 
   static PointDefinition createPoint(int address, IecType type) {
     return new PointDefinition(address, "P" + address, type);
+  }
+
+  /** Returns an update of {@link #createPoint}'s point, as the group stream has it. */
+  static PointUpdate createUpdate(int address, double value) {
+    return new PointUpdate(PointId.ofNumber(address), value)
+        .withLabel(value, PointType.UNSPECIFIED, new PointLabel("P" + address, "", value, null, 0));
   }
 
   void startServer(List<PointDefinition> definitions) throws IOException {
