@@ -4,7 +4,6 @@ import io.gridcast.client.ExpiredException;
 import io.gridcast.client.OverloadedException;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.RequestTimeoutException;
-import io.gridcast.client.RevokedException;
 import io.gridcast.gateway.GatewayLog;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult;
@@ -37,6 +36,7 @@ final class CommandRun {
   private final Consumer<CommandRun> listener;
   private final long deadlineNanos;
   private Command.@Nullable Receipt receipt;
+  private boolean isIssued;
   private long pollAtNanos = Long.MAX_VALUE;
   private @Nullable Outcome outcome;
 
@@ -61,7 +61,7 @@ final class CommandRun {
         this::handleReceipt,
         failure ->
             completeRun(
-                isUnapplied(failure) ? Outcome.NOT_EXECUTED : Outcome.UNKNOWN,
+                isUnexecuted(failure) ? Outcome.NOT_EXECUTED : Outcome.UNKNOWN,
                 GatewayLog.describeFailure(failure)));
   }
 
@@ -72,6 +72,11 @@ final class CommandRun {
   /** Returns 0 unless the group has accepted this command, or the same frame with a time tag. */
   long getCommandNumber() {
     return receipt == null ? 0 : receipt.commandNumber();
+  }
+
+  /** Returns whether the group is known to have accepted it as a new command. */
+  boolean isIssued() {
+    return isIssued;
   }
 
   void advanceTime() {
@@ -109,6 +114,7 @@ final class CommandRun {
               + answer.command().commandNumber()
               + "; select first, use a time tag, or wait for 60 s");
     } else {
+      isIssued = !answer.isDuplicate();
       receipt = answer.command();
       pollAtNanos = context.nowNanos + (answer.isDuplicate() ? 0 : POLL_INTERVAL_NANOS);
     }
@@ -154,11 +160,19 @@ final class CommandRun {
     listener.accept(this);
   }
 
-  private static boolean isUnapplied(Throwable failure) {
-    return failure instanceof RejectedException
-        || failure instanceof ExpiredException
-        || failure instanceof OverloadedException
-        || failure instanceof RevokedException
-        || (failure instanceof RequestTimeoutException timeout && !timeout.wasSent());
+  /**
+   * Only the group knows whether a direct operate is the copy of one that another connection or
+   * server has submitted.
+   */
+  private boolean isUnexecuted(Throwable failure) {
+    boolean mayBeCopy = relayed.command().action() == Command.Action.DIRECT_OPERATE;
+    if (failure instanceof RejectedException rejection) {
+      return !rejection.getReason().endsWith(RelayedCommand.POSSIBLE_COPY_REASON)
+          && !(mayBeCopy && rejection.isTemporary());
+    }
+    return !mayBeCopy
+        && (failure instanceof ExpiredException
+            || failure instanceof OverloadedException
+            || (failure instanceof RequestTimeoutException timeout && !timeout.wasSent()));
   }
 }

@@ -72,10 +72,6 @@ final class GroupMirror {
     return isCurrent;
   }
 
-  boolean isReachable() {
-    return isReachable;
-  }
-
   /** Returns whether the server's start need no longer wait for this group. */
   boolean hasStarted() {
     return wasCurrent || !isReachable;

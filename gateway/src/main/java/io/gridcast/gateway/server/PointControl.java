@@ -65,8 +65,9 @@ final class PointControl {
     confirmationFrame = UNSENT;
     ControlObject select = lastSelect;
     boolean isCancel = request.getCause() == Asdu.CAUSE_DEACTIVATION;
-    if (!target.station().group.isReachable() || relay.isFull()) {
-      refuseRequest(request, "the group is unreachable, or too many commands are in progress");
+    if (relay.isFull()) { // It may be a copy, so no refusal is certain.
+      session.logRefusal(request, "too many commands are in progress, so it gets no answer");
+      lastRequest = null;
     } else if (relay.isSelectedByOther(target, this)) {
       refuseRequest(request, "another connection has selected the point");
     } else if (object.isSelect() && !isCancel) {
@@ -95,6 +96,7 @@ final class PointControl {
   }
 
   private void selectPoint(Asdu request, ControlObject object) {
+    boolean wasSelected = isSelecting();
     lastSelect = object;
     isSelectPending = true;
     relay.setSelector(target, this);
@@ -106,6 +108,9 @@ final class PointControl {
           isSelectPending = false;
           boolean isAccepted = run.getOutcome() == CommandRun.Outcome.ACCEPTED;
           selectionEndNanos = isAccepted ? endNanos : Long.MIN_VALUE;
+          if (wasSelected && !run.isIssued()) { // The group still has the earlier one.
+            submitCommand(object, Command.Action.CANCEL, cancel -> {});
+          }
           // No execute can follow an unknown select, so that is a refusal too.
           confirmRequest(request, isAccepted);
           if (session.isClosed()) {
@@ -119,6 +124,9 @@ final class PointControl {
         object,
         action,
         run -> {
+          if (action == Command.Action.OPERATE && !run.isIssued()) { // It has used no selection.
+            submitCommand(object, Command.Action.CANCEL, cancel -> {});
+          }
           answerRequest(request, run);
           if (run.getOutcome() == CommandRun.Outcome.ACCEPTED) {
             session.queue.addResponse(request.withCause(Asdu.CAUSE_ACTIVATION_TERMINATION));

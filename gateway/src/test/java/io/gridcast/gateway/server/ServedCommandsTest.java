@@ -3,6 +3,7 @@ package io.gridcast.gateway.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.client.ExpiredException;
 import io.gridcast.gateway.iec104.Asdu;
 import io.gridcast.gateway.iec104.TimeTag;
 import io.gridcast.grid.client.FleetEvent;
@@ -139,10 +140,45 @@ class ServedCommandsTest extends ServerFixture {
     sendRequest(addTimeTag(RAISE, 0));
     reportResult(Status.SUCCEEDED);
 
-    for (Asdu outdated : List.of(first, addTimeTag(LOWER, -11_000), addTimeTag(LOWER, 11_000))) {
-      assertThat(sendRequest(outdated)).containsExactly("3 type=60 cause=7 negative");
-    }
+    assertThat(sendRequest(first)).as("a refusal would be false").isEmpty();
+    assertThat(sendRequest(addTimeTag(LOWER, 11_000)))
+        .containsExactly("3 type=60 cause=7 negative");
     assertThat(listCommands()).hasSize(2);
+  }
+
+  @Test
+  void anExpiredCopyGetsNoAnswer() throws IOException {
+    Asdu first = addTimeTag(RAISE, 0);
+    sendRequest(first);
+    reportResult(Status.SUCCEEDED);
+    advanceTime(10_000);
+
+    assertThat(sendRequest(first)).isEmpty();
+    assertThat(listCommands()).hasSize(1);
+  }
+
+  @Test
+  void aCopyThatTheGroupHasNotSeenIsNotRefused() throws IOException {
+    sendRequest(RAISE);
+    server.core.handleEvent(new FleetEvent.Unreachable(0, "test"));
+    server.commandFailure = new ExpiredException(null);
+    master = new SimulatedMaster(server);
+
+    assertThat(sendRequest(RAISE)).isEmpty();
+    assertThat(listCommands()).hasSize(1);
+  }
+
+  @Test
+  void aRefusedOperateOrSecondSelectCancelsTheSelection() throws IOException {
+    for (Asdu request : List.of(RAISE, SELECT)) {
+      sendRequest(SELECT);
+      reportResult(Status.SUCCEEDED);
+      assertThat(sendRequest(addTimeTag(request, -31_000)))
+          .containsExactly("3 type=60 cause=7 negative");
+    }
+
+    assertThat(listCommands())
+        .containsExactly("SELECT 1.0", "CANCEL 1.0", "SELECT 1.0", "CANCEL 1.0");
   }
 
   @Test
@@ -232,12 +268,10 @@ class ServedCommandsTest extends ServerFixture {
   }
 
   @Test
-  void refusesACommandThatIsDisabledTaggedOrForAnUnreachableGroup() throws IOException {
+  void refusesACommandThatIsDisabledOrTagged() throws IOException {
     fleet.applyUpdate(ClientId.ofConsole(4), new TagSet(STATION, PointId.ofNumber(3), "crew", ""));
     assertThat(sendRequest(createRequest(45, 6, "03000001")))
         .containsExactly("3 type=45 cause=7 negative");
-    server.core.handleEvent(new FleetEvent.Unreachable(0, "test"));
-    assertThat(sendRequest(RAISE)).containsExactly(NEGATIVE);
     master =
         new SimulatedMaster(fleet.startServer(0, SimulatedFleet.createSettings(false, Map.of())));
     assertThat(sendRequest(RAISE)).containsExactly(NEGATIVE);

@@ -71,17 +71,24 @@ final class RelayedCommands {
     }
     long tagMicros = relayed.timeTagMicros();
     long maxTagMicros = last == null ? 0 : last.maxTagMicros();
-    if (tagMicros != 0 && tagMicros <= maxTagMicros) {
-      throw createRejection(command, "has had a command with the same or a later time tag");
+    // A rollback may have withdrawn the row of an earlier execute.
+    long rollbackMicros = transaction.getRollbackMicros();
+    if (tagMicros != 0 && tagMicros <= Math.max(maxTagMicros, rollbackMicros)) {
+      throw createRejection(
+          command,
+          "got a time tag with ageMillis="
+              + computeAgeMillis(relayed, message)
+              + ", which is not later than its last one, or than a restore"
+              + RelayedCommand.POSSIBLE_COPY_REASON);
     }
     if (tagMicros == 0
         && command.action() == Command.Action.DIRECT_OPERATE
-        && transaction.getRollbackMicros() != 0
-        && message.timestampMicros() - transaction.getRollbackMicros()
-            < RelayedCommand.REPEAT_WINDOW_MICROS) {
+        && rollbackMicros != 0
+        && message.timestampMicros() - rollbackMicros < RelayedCommand.REPEAT_WINDOW_MICROS) {
       throw createRejection(
           command,
-          "needs a selection or a time tag for 60 s: the group may have lost its last commands");
+          "needs a selection or a time tag for 60 s after a restore"
+              + RelayedCommand.POSSIBLE_COPY_REASON);
     }
     byte[] result = applier.apply(convertCommand(relayed, message, transaction));
     LastExecute next =
@@ -103,13 +110,18 @@ final class RelayedCommands {
         || last.tagMicros() != relayed.timeTagMicros()) {
       return false;
     }
+    if (relayed.timeTagMicros() != 0) { // A later copy must not get the first one's success.
+      return computeAgeMillis(relayed, message) < command.lifetimeMillis();
+    }
     long number = last.receipt().commandNumber();
-    return relayed.timeTagMicros() != 0
-        || (command.action() == Command.Action.DIRECT_OPERATE
-            && relayed.confirmedNumber() != number
-            && message.timestampMicros() - last.timestampMicros()
-                < RelayedCommand.REPEAT_WINDOW_MICROS
-            && mayHaveExecuted(command.substation(), number, state));
+    return command.action() == Command.Action.DIRECT_OPERATE
+        && relayed.confirmedNumber() != number
+        && message.timestampMicros() - last.timestampMicros() < RelayedCommand.REPEAT_WINDOW_MICROS
+        && mayHaveExecuted(command.substation(), number, state);
+  }
+
+  private static long computeAgeMillis(RelayedCommand relayed, Message message) {
+    return (message.timestampMicros() - relayed.timeTagMicros()) / 1000;
   }
 
   private static boolean mayHaveExecuted(int substation, long commandNumber, StateReader state) {
@@ -144,27 +156,26 @@ final class RelayedCommands {
             ? definition.scaling().computeValue(raw.value())
             : raw.value(),
         raw.lifetimeMillis(),
-        computeDeadline(relayed, message, state),
+        computeDeadline(relayed, message),
         raw.attachment(),
         raw.operator());
   }
 
-  /** A rollback may have withdrawn the row of an execute with an earlier time tag. */
-  private static long computeDeadline(RelayedCommand relayed, Message message, StateReader state) {
+  private static long computeDeadline(RelayedCommand relayed, Message message) {
     Command command = relayed.command();
     long tagMicros = relayed.timeTagMicros();
     if (tagMicros == 0) {
       return command.deadlineMicros();
     }
-    long ageMillis = (message.timestampMicros() - tagMicros) / 1000;
-    if (Math.abs(ageMillis) >= command.lifetimeMillis() || tagMicros < state.getRollbackMicros()) {
+    long ageMillis = computeAgeMillis(relayed, message);
+    if (Math.abs(ageMillis) >= command.lifetimeMillis()) {
       throw createRejection(
           command,
           "got a time tag with ageMillis="
               + ageMillis
               + "; it must be within lifetimeMillis="
               + command.lifetimeMillis()
-              + " and the group's epoch. Check the master's clock and time zone");
+              + ". Check the master's clock and time zone");
     }
     return command.computeExpiry(tagMicros);
   }

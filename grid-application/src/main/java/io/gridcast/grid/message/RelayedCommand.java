@@ -26,6 +26,9 @@ public record RelayedCommand(
   /** Outlasts the standard's t1 and t0, after which a master repeats an unacknowledged frame. */
   public static final long REPEAT_WINDOW_MICROS = 60_000_000;
 
+  /** The reason for a rejection ends with this if a copy of the frame may have been carried out. */
+  public static final String POSSIBLE_COPY_REASON = "; it may be the copy of an executed command";
+
   public RelayedCommand {
     GridFormat.checkRange("timeTagMicros", timeTagMicros, 0, 1L << 61);
     GridFormat.checkCounter("confirmedNumber", confirmedNumber);
