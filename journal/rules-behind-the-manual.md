@@ -144,3 +144,67 @@ and replays those messages with the old image's own code, JDK and JVM options. I
 
 **How it works.** A host's disk holds each shard's last checkpoint and the entries since then. The upgrade takes the most recent of the 7 cell logs, and applies those entries
 with the replica of the old release's pinned image. It runs none of your code, since the log holds its results. The new cell log begins at the resulting checkpoints, with an image of the new release.
+
+## [Threat model](../docs/concepts/threat-model.md)
+
+**Guards.** These keep a replica from its neighbours and from root. `gridcast start` refuses to run without them, unless the inventory [waives](../docs/reference/inventory.md#isolation) one of the last two.
+
+| guard | mechanism | prevents |
+| --- | --- | --- |
+| own user | one ID for each replica, without capabilities or new privileges | signalling or tracing other processes |
+| own file system | a mount namespace and a `chroot`, in which the image is read-only | reading keys or other replicas' files; using the wormhole's admin socket |
+| own processes | PID, IPC and UTS namespaces that die with the launcher | a process surviving a rebuild |
+| own descriptors | a seccomp filter against passing descriptors, new Unix sockets, `io_uring` and `io_setup` | a socket or directory surviving in another replica |
+| control namespace | on one machine, a network namespace for the wormhole and the control interface | sending on the control channel |
+| unprivileged wormhole | its own user and `chroot`, with no capability but `CAP_SYS_RESOURCE`, for the blocks that ext4 reserves | the wormhole reading a file that a replica wrote |
+| own ports | the launcher keeps each replica's ports reserved | keeping a neighbour from restarting |
+| priority | real-time scheduling for the wormhole, and limits on a replica's threads and `/tmp` | starving the wormhole |
+| own log disk | on one machine, a file system for the cell log | filling the wormhole's disk |
+| firewall | [rules](../packaging/nftables) by user, port and rate | connecting to anything but the cell's replicas |
+
+With the cgroup controller `cpu`, a replica's CPU share follows its groups, or its load up to threefold. Without it the host prints
+a warning and runs.
+
+## [Manage clients and keys](../docs/tasks/provisioning.md)
+
+**Rosters.** The rosters also tell every copy of `fleet` which cells have groups, which consoles are read-only, the client counts of the last `init`, and the highest generation that a rotation has issued. So a revocation
+covers a rotated bundle that was never used, whatever the administrator's clock says.
+
+## [Workload files and reports](../docs/reference/workloads.md)
+
+**Hostile kinds.**
+
+| hostile kind | the replica |
+| --- | --- |
+| `silent` | sends nothing, on open connections |
+| `slow` | delays its frames by `delay_ms`, or by as much as avoids exclusion |
+| `censor` | ignores consoles |
+| `equivocate` | shows different batches to different members |
+| `lie` | sends wrong replies and forged events, in step with its accomplice |
+| `forge` | invents and replays clients' requests |
+| `false_ack` | votes for what it does not store |
+| `false_accuse` | accuses correct members |
+| `flood` | sends `multiplier` (default 10; 0 for no limit) times the shard's rate to peers and wormhole |
+| `garbage` | sends malformed frames |
+| `corrupt_state`, `slow_state` | serves wrong state, or state at a trickle |
+| `evade_rebuild` | delays its reports of progress; with `reinfect`, its successor stalls before it is a member |
+| `tamper_files` | attacks the files that its successor would reuse; needs the sandbox and a planned rebuild |
+| `exhaust_host` | takes its host's memory, CPU, disk and ports, up to [caps](attacks.md#the-hostile-kinds); needs the sandbox |
+| `stolen_keys` | has its keys used from outside after its rebuild |
+| `hostile_host` | lies, equivocates, forges and accuses, in every shard of the listed hosts and after each rebuild. Those hosts also send random bytes and orders to their wormholes. |
+
+**The report.** `history.jsonl` has every call and event. The main keys of `report.json` are:
+
+| key | meaning |
+| --- | --- |
+| `passed`, `violations` | the verdict, and each [broken promise](benchmark-design.md#what-is-checked) with its first evidence |
+| `sent`, `completed`, `late`, `late_commands`, `expired`, `refused` | counts of the messages in the measured time |
+| `latency_ms`, `command_latency_ms`, `rebuild_latency_ms` | percentiles of all messages, of commands, and of messages during rebuilds |
+| `claim_latency_ms`, `avalanche_latency_ms` | percentiles until a command's substation may act, and of the messages that have an avalanche's deadline |
+| `floor`, `conditions` | the probe's `hops_4` and `hops_6` with the ratios to the latter, and the round trips, loss and syncs that it measured |
+| `expectations`, `warnings` | each bound beside the run's value, and what may make the figures misleading |
+| `rebuild_list`, `faults`, `exclusions` | each rebuild's duration, and what each fault did |
+| `disks` | each host's median `read_ms` and `sync_ms`, measured after the load |
+| `cpu_ms_per_message` | the CPU time of all replicas and wormholes |
+| `control_bytes_per_s`, `payload_bytes_per_s` | traffic on the control channel and on the ordinary network |
+| `trace` | [where the slowest messages spent their time](latency-trace.md#rules-in-detail) |

@@ -154,7 +154,7 @@ public final class Recorder {
     scheduleTask(200, () -> pollStopFile(stopFile));
   }
 
-  /** Assigns clients to groups by the inventory rules of docs/deployment.md. */
+  /** Assigns clients to groups by the inventory rules of docs/reference/inventory.md. */
   private void connectClients(int groupCount, int substationsPerGroup)
       throws IOException, InterruptedException {
     startPhase("connect");
