@@ -10,6 +10,7 @@ import io.gridcast.monitoring.source.RemoteHosts;
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.monitoring.status.StopCheck;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,9 @@ class DashboardTest {
               "What to do: Copy a missing image again.",
               "<td>The replica is silent.</td>",
               "<path class=\"series-0\"",
+              "<section id=\"site-section\">",
+              "<tbody id=\"sites\"><tr><th scope=\"row\">east</th><td class=\"number\">0</td>",
+              "<td class=\"number critical\">! 3</td><td>service stops, but no answer is wrong</td>",
               "203 of 210 healthy");
     }
   }
@@ -102,6 +107,8 @@ class DashboardTest {
             .isEqualTo(StatusFixtures.createReport(host, 0).status());
         assertThat(status.hosts().get(0).error()).endsWith("are not those of host=host-0");
         assertThat(status.groups()).hasSize(3);
+        assertThat(status.listSiteLosses()).isEmpty();
+        assertThat(StopCheck.checkSlots(status, 0, Set.of(4), 2).isSafe()).isFalse();
       }
     }
   }

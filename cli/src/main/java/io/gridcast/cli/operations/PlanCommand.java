@@ -233,6 +233,10 @@ public final class PlanCommand extends OperatorCommand {
           cell, inventory.getCellHosts(cell).stream().map(HostSpec::name).toList());
     }
     losses.forEach(loss -> printLine(loss.formatLine()));
+    if (inventory.getCellCount() > 1) {
+      printLine(
+          "hosts without a cell key are spread as in a new deployment; for an existing one, plan its deployment.toml");
+    }
   }
 
   private void printRootExposure(Inventory inventory) {

@@ -257,8 +257,8 @@ public final class RemoteHosts implements StatusSource {
   private static void checkOrigin(HostBundle host, int slot, int cell) throws IOException {
     if (slot != host.getSlot() || cell != host.host().cell()) {
       throw new IOException(
-          "the answer's slot=%s and cell=%s are not those of host=%s"
-              .formatted(slot, cell, host.host().name()));
+          "the answer's slot=%s and cell=%s %s%s"
+              .formatted(slot, cell, HostReport.WRONG_ORIGIN_ERROR, host.host().name()));
     }
   }
 }

@@ -119,7 +119,7 @@ public record DeploymentStatus(
 
   /** Like {@link #listSiteLosses()}, for one cell whose {@code stoppedSlots} are down too. */
   List<SiteLoss> listSiteLosses(int cell, Set<Integer> stoppedSlots) {
-    if (!isLogCurrent(cell)) {
+    if (!isLogCurrent(cell) || findInventoryMismatch().isPresent()) {
       return List.of();
     }
     List<FaultTolerance> shards = listTolerances(cell);
@@ -142,6 +142,17 @@ public record DeploymentStatus(
 
   public Inventory getInventory() {
     return hosts.get(0).bundle().inventory();
+  }
+
+  /** With such an inventory, a site's or a host's slots may be those of other hosts. */
+  Optional<String> findInventoryMismatch() {
+    return hosts.stream()
+        .filter(host -> host.error().contains(HostReport.WRONG_ORIGIN_ERROR))
+        .findFirst()
+        .map(
+            host ->
+                "host=%s answers for another cell or slot than the inventory gives it; use the deployment.toml that init wrote"
+                    .formatted(host.bundle().host().name()));
   }
 
   boolean isLogCurrent(int cell) {

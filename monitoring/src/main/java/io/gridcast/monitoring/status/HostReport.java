@@ -30,6 +30,9 @@ public record HostReport(
     List<Placement.Shard> shards,
     HostCounters counters,
     List<Waiver> waivers) {
+  /** Part of {@code error} if the answer came from another cell or slot than the inventory's. */
+  public static final String WRONG_ORIGIN_ERROR = "are not those of host=";
+
   private static final Pattern GROUP_FIELD = Pattern.compile("\\bgroup=(\\d{1,9})\\b");
 
   public HostReport(

@@ -1,5 +1,6 @@
 package io.gridcast.monitoring.status;
 
+import io.gridcast.provisioning.config.SiteLoss;
 import io.gridcast.provisioning.config.Waiver;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RolloutStatus;
@@ -39,7 +40,7 @@ public final class StatusTable {
         .cells()
         .forEach(
             (cell, cellStatus) -> lines.add(formatRollout(status, cell, cellStatus.rollout())));
-    status.listSiteLosses().forEach(loss -> lines.add(loss.formatLine()));
+    lines.addAll(formatSites(status));
     lines.add(formatRootExposure(status));
     for (Waiver waiver : Waiver.values()) {
       if (status.hasWaiver(waiver)) {
@@ -127,6 +128,13 @@ public final class StatusTable {
             .collect(Collectors.joining(", "));
     return status.getHealth().getLabel()
         + (counts.isEmpty() ? ": no wormhole answers" : "; groups: " + groups);
+  }
+
+  private static List<String> formatSites(DeploymentStatus status) {
+    return Stream.concat(
+            status.findInventoryMismatch().stream(),
+            status.listSiteLosses().stream().map(SiteLoss::formatLine))
+        .toList();
   }
 
   private static String formatSchedule(CellStatus cell) {

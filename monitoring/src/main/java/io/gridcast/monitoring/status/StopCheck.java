@@ -4,6 +4,7 @@ import io.gridcast.provisioning.config.SiteLoss;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Whether some hosts of one cell may stop now, and the lines that explain it. */
@@ -14,6 +15,10 @@ public record StopCheck(boolean isSafe, List<String> lines) {
    */
   public static StopCheck checkSlots(
       DeploymentStatus status, int cell, Set<Integer> slots, int minFaultCount) {
+    Optional<String> mismatch = status.findInventoryMismatch();
+    if (mismatch.isPresent()) {
+      return createRefusal(mismatch.get());
+    }
     if (!status.isLogCurrent(cell)) {
       return createRefusal("no host of cell %s that answers has a coordinator".formatted(cell));
     }
