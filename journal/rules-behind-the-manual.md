@@ -1,6 +1,6 @@
 # Rules behind the manual
 
-The manual had grown to 39,000 words. These internal rules left it for release 0.5.0, since no user acts on them. Each section names the page that they explain.
+The manual had grown to 38,000 words. These details left it for release 0.5.0, since few users act on them. Each section names the page that they explain.
 
 ## [The protocol](../docs/concepts/protocol.md)
 
@@ -44,6 +44,15 @@ A write, or another `/etc/machine-id`, voids the mark.
 
 **Compaction.** The members commit each step of it
 to the log, so their files stay equal.
+
+**Durable syncs.**
+
+| storage | accepted |
+| --- | --- |
+| XFS, or ext4 with a journal | yes, but ext4 with `barrier=0` only on a device without a write cache |
+| ext4 without a journal | if the device has no write cache, or counts a flush for each test sync |
+| LVM, RAID or a loop device | if each layer passes a flush on, down to an accepted disk or file |
+| tmpfs, a RAM disk, an overlay, any other file system, or a write cache that sysfs hides | no |
 
 ## [The wormhole](../docs/concepts/wormhole.md)
 
@@ -95,6 +104,8 @@ Only a claim is ordered with the revocation. Without one, a command is still liv
 
 **Standing claims.**
 
+| case | each command is claimed | standing claim |
+| --- | --- | --- |
 | The grant arrives over 500 ms late, or an extension validated the command before a value of the holder had committed. | one more commit | up to two, and no standing claim for 10 s |
 
 A failure affects one command: after a granted one that did not succeed, a program gets no grant until it renews its claim, within 45 s.
@@ -118,6 +129,13 @@ A session has 12 requests in flight, and 4 more for urgent messages. At most 4 o
 | one log entry's grid calls | 200 ms, and then 2 ms for each sender | Further calls are `not applied`. |
 | one client's calls that time out | one in 8 s | Its calls are `not applied` until the 8 s have passed. |
 | a group's undecided requests | 8 MiB | New requests wait. |
+
+**Rates.**
+
+| scope | limit |
+| --- | --- |
+| one client identity, while other clients send small requests | 5,000 operations/s or 15,000 commands/s, and less for some seconds after exceeding that |
+| reserved for each client at such times | 1,000 operations or 256 KiB a second; the shard's clients share what is beyond that, and commands are exempt |
 
 ## [Extend the grid application](../docs/tasks/extensions.md)
 
@@ -165,6 +183,14 @@ with the replica of the old release's pinned image. It runs none of your code, s
 With the cgroup controller `cpu`, a replica's CPU share follows its groups, or its load up to threefold. Without it the host prints
 a warning and runs.
 
+**More limits of a replica, where G counts groups and S is G × `state_mib`.**
+
+| resource | limit |
+| --- | --- |
+| descriptors | 8,192 or 1 for each MiB of S, plus 256 for each group and 4 for each of its clients |
+| mappings of files | 8,192 |
+| disk traffic, while it slows a lighter replica | G × 32 MiB/s and G × 2,000 operations a second; more for a joiner and its sources |
+
 ## [Manage clients and keys](../docs/tasks/provisioning.md)
 
 **Rosters.** The rosters also tell every copy of `fleet` which cells have groups, which consoles are read-only, the client counts of the last `init`, and the highest generation that a rotation has issued. So a revocation
@@ -208,3 +234,12 @@ covers a rotated bundle that was never used, whatever the administrator's clock 
 | `cpu_ms_per_message` | the CPU time of all replicas and wormholes |
 | `control_bytes_per_s`, `payload_bytes_per_s` | traffic on the control channel and on the ordinary network |
 | `trace` | [where the slowest messages spent their time](latency-trace.md#rules-in-detail) |
+
+## [Evict root from hosts](../docs/tasks/hosts.md)
+
+**A reinstallation.** The period has 7 windows, one for each slot. In the first half of its own, the wormhole's launcher:
+
+1. Waits until each shard has 6 other members, or 5 once half of that time has passed. So a broken installer takes out 2 hosts.
+2. Fences the host, and waits until each shard has committed a checkpoint without it. After 60 s it gives up, and admits the host unchanged.
+3. Runs the command. After a failure or 5 minutes it raises `exposure_exceeded`, and repeats it 10 s later. `logs/fence.log` has the output.
+4. Admits the host, whose replicas fetch their state.
