@@ -74,6 +74,9 @@ All on a shared machine of 32 cores whose load average was near 100, so only the
 | `attacks/three-hostile-hosts.toml` | It fails, with 91 wrong answers. |
 | `one-group.toml` for 20 s, on one machine / separate / one machine | p50 4.69 / 4.76 / 4.96 ms, and 14.4 / 15.8 / 15.3 ms of CPU a message. TCP on loopback costs less than that spread; a real link adds its round trip. |
 
+`audit/run scenario --separate-wormholes` ran once, at a load average near 100, through all of its phases, with a rollout beside 2 liars. Its 140,348 calls broke no promise of safety or availability.
+It **failed** the deadline in 9,069 of 214,652 checks, also in the phase without a fault, so it says nothing about timeliness. `SeparateWormholeIT` follows the manual's steps for a rollout under load.
+
 ### A restored or formatted cell log
 
 On one machine, the end of the cell log is copied to the replicas' disk, and `format` refuses a host with data. Separate wormholes lost both guards, and the design accepted that.
