@@ -91,7 +91,8 @@ final class FaultAnalysis {
             fault,
             own.stream()
                 .filter(strike -> strike.victims().stream().noneMatch(isOnFailedHost))
-                .toList());
+                .toList(),
+            strikes);
     // A rebuild can remove one attacker before its first action, which is no interruption.
     boolean hasStruck =
         fault.kind().isAttack()

@@ -20,6 +20,9 @@ final class FaultContinuity {
   /** Replicas report their actions once a second, and an attacker may be short of CPU. */
   private static final long MAX_IDLE_MICROS = RunClock.toMicros(5);
 
+  /** A flooder waits about this long for the cell's budget of rebuilds. */
+  private static final double THROTTLED_IDLE_SECONDS = 30;
+
   /** No Poisson arrival within this many mean intervals has a probability of 3 in 10 million. */
   private static final double MAX_IDLE_ARRIVALS = 15;
 
@@ -30,22 +33,36 @@ final class FaultContinuity {
   private final MembershipHistory membership;
   private final Fault fault;
   private final List<Strike> strikes;
+  private final List<Strike> floodStrikes;
   private final long endMicros;
   private final List<String> interruptions = new ArrayList<>();
 
   private FaultContinuity(
-      Workload workload, MembershipHistory membership, Fault fault, List<Strike> strikes) {
+      Workload workload,
+      MembershipHistory membership,
+      Fault fault,
+      List<Strike> strikes,
+      List<Strike> allStrikes) {
     this.workload = workload;
     this.membership = membership;
     this.fault = fault;
     this.strikes = strikes;
+    floodStrikes =
+        allStrikes.stream()
+            .filter(strike -> workload.faults().get(strike.fault()).kind() == FaultKind.FLOOD)
+            .toList();
     endMicros = RunClock.toMicros(fault.endSeconds());
   }
 
   /** Describes each interruption of {@code fault}, on the targets that {@code strikes} name. */
   static List<String> listInterruptions(
-      Workload workload, MembershipHistory membership, Fault fault, List<Strike> strikes) {
-    FaultContinuity continuity = new FaultContinuity(workload, membership, fault, strikes);
+      Workload workload,
+      MembershipHistory membership,
+      Fault fault,
+      List<Strike> strikes,
+      List<Strike> allStrikes) {
+    FaultContinuity continuity =
+        new FaultContinuity(workload, membership, fault, strikes, allStrikes);
     strikes.forEach(continuity::checkIdleTime);
     if (fault.kind().isAttack()) {
       continuity.checkIncarnations();
@@ -64,8 +81,9 @@ final class FaultContinuity {
       maxIdleSeconds +=
           MAX_IDLE_ARRIVALS / (share * workload.getShardRate(getVictim(strike).shard()));
     }
+    maxIdleSeconds += isThrottledForFlooding(strike) ? THROTTLED_IDLE_SECONDS : 0;
     double idleSeconds = RunClock.toSeconds(strike.maxIdleMicros());
-    if (idleSeconds > maxIdleSeconds && !isThrottledForFlooding(strike)) {
+    if (idleSeconds > maxIdleSeconds) {
       interruptions.add(strike.target() + ": no action for " + idleSeconds + " s");
     }
   }
@@ -76,9 +94,13 @@ final class FaultContinuity {
    */
   private boolean isThrottledForFlooding(Strike strike) {
     return (fault.kind() == FaultKind.EQUIVOCATE || fault.kind() == FaultKind.LIE)
-        && workload.faults().stream()
-            .filter(other -> other.kind() == FaultKind.FLOOD)
-            .anyMatch(other -> workload.listShards(other).contains(getVictim(strike).shard()));
+        && strike.actionCount() > 0
+        && floodStrikes.stream()
+            .anyMatch(
+                flood ->
+                    flood.victims().equals(strike.victims())
+                        && flood.startMicros() < strike.endMicros()
+                        && strike.startMicros() < flood.endMicros());
   }
 
   private void checkIncarnations() {

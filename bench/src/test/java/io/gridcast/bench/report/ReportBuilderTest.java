@@ -311,21 +311,32 @@ class ReportBuilderTest extends RunFixture {
 
   @ParameterizedTest
   @CsvSource({
-    "equivocate, flood, 8, 0, true",
-    "equivocate, flood, 0, 8, false",
-    "equivocate, slow, 8, 0, false",
-    "silent, flood, 8, 0, false"
+    "equivocate, 8, flood, 2, 1, 0, true",
+    "lie, 8, flood, 2, 1, 0, true",
+    "lie, 40, flood, 2, 1, 0, false",
+    "lie, 8, flood, 3, 1, 0, false",
+    "lie, 8, flood, 2, 5, 0, false",
+    "lie, 0, flood, 2, 5, 0, true",
+    "lie, 0, flood, 2, 1, 8, false",
+    "lie, 8, slow, 2, 1, 0, false",
+    "silent, 8, flood, 2, 1, 0, false"
   })
   void excusesOnlyThePausesThatTheThrottleOfAFlooderCauses(
-      String firstKind, String secondKind, int firstIdleS, int secondIdleS, boolean passes)
+      String firstKind,
+      int firstIdleS,
+      String secondKind,
+      int secondSlot,
+      int secondStartS,
+      int secondIdleS,
+      boolean passes)
       throws IOException {
-    addStrike(0, 2, 1, 1, 10, 5, firstIdleS);
-    addStrike(1, 2, 1, 1, 10, 5, secondIdleS);
+    addStrike(0, 2, 1, 1, 5, 5, firstIdleS);
+    addStrike(1, secondSlot, 1, secondStartS, 10, 5, secondIdleS);
 
     buildReport(
-        ("fault = [{kind = '%s', at_s = 1, replicas = [2]},"
-                + " {kind = '%s', at_s = 1, replicas = [2]}]\n")
-            .formatted(firstKind, secondKind),
+        ("fault = [{kind = '%s', at_s = 1, for_s = 4, replicas = [2]},"
+                + " {kind = '%s', at_s = %d, replicas = [%d]}]\n")
+            .formatted(firstKind, secondKind, secondStartS, secondSlot),
         passes ? new Kind[0] : new Kind[] {Kind.INEFFECTIVE_FAULT});
   }
 
