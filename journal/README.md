@@ -122,6 +122,7 @@ The [bug entries](#bugs) follow the design entries.
 - [Host names with several addresses](several-addresses.md)
 - [Thin links](thin-links.md)
 - [One flow control for distance, loss and overload](flow-control.md)
+- [What clients send when an outage ends](reconnection.md)
 - [A member that is slower than its shard](slow-members.md)
 - [What a client remembers, and what it asks for again](client-state.md)
 - [Clients when the cell begins another history](client-history.md)

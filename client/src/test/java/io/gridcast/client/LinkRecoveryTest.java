@@ -9,7 +9,10 @@ import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Operation;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Member;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LinkRecoveryTest {
   private final CoreFixture fixture = CoreFixture.createConnected();
@@ -71,6 +74,41 @@ class LinkRecoveryTest {
 
     assertThat(call.result).isNotNull();
     assertThat(fixture.getAppliedNumbers()).containsExactly(0);
+  }
+
+  @Test
+  void opensNoFurtherOrdinaryRequestsWhileNoMemberIsHeard() {
+    fixture.submitSpaced(5, 100 * MILLI);
+    for (MemoryLink link : fixture.clientLinks) {
+      link.peer.isBlocked = true;
+    }
+
+    fixture.submitSpaced(12, 300 * MILLI);
+    assertThat(fixture.getReplica(0).countFrames(ClientFrame.Submit.class)).isEqualTo(5 + 2);
+
+    fixture.submit(SendOptions.DEFAULT.withUrgent(true));
+    fixture.runFor(MILLI);
+    assertThat(fixture.getReplica(0).countFrames(ClientFrame.Submit.class)).isGreaterThan(5 + 2);
+    fixture.runFor(5 * SECOND);
+    assertThat(fixture.getAppliedNumbers()).hasSize(5 + 12 + 1).isSorted();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false, 1000", "4, false, 200", "7, false, 0", "4, true, 0"})
+  void backlogWaitsBrieflyForTheOtherMembersAfterAnOutage(
+      int memberCount, boolean isUrgent, long expectedMillis) {
+    CoreFixture slow = new CoreFixture();
+    for (ScriptedReplica replica : slow.group.replicas) {
+      replica.isReachable = replica.slot < memberCount;
+      replica.sendDelayNanos = 1500 * MILLI;
+    }
+    CoreFixture.Call call = slow.submit(SendOptions.DEFAULT.withUrgent(isUrgent));
+    slow.runFor(1400 * MILLI);
+    Arrays.stream(slow.group.replicas).forEach(replica -> replica.sendDelayNanos = 0);
+
+    slow.runFor(2 * SECOND);
+
+    assertThat(call.latencyNanos / MILLI - 1500).isBetween(expectedMillis, expectedMillis + 10);
   }
 
   @Test

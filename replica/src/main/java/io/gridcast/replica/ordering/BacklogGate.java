@@ -5,6 +5,7 @@ import io.gridcast.wormhole.api.Thresholds;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +52,9 @@ final class BacklogGate {
   /** A group with fewer has not filled the window, and must not wait for those that have. */
   private static final int MIN_CONGESTING_REQUESTS = 8;
 
+  /** With 1, a second message during a slow commit would put a client behind all held requests. */
+  private static final int MAX_LIGHT_SENDER_REQUESTS = 4;
+
   private static final int MAX_DECREASE_FACTOR = 4;
 
   /** With one, members that have read two requests in different orders would both lack a quorum. */
@@ -63,12 +67,16 @@ final class BacklogGate {
 
   private static final Comparator<GroupGate> RELEASE_ORDER =
       Comparator.<GroupGate>comparingInt(group -> group.releasedCount)
-          .thenComparingLong(group -> group.getOldestHeld().arrivalNanos);
+          .thenComparingLong(group -> group.getNextHeld().arrivalNanos);
 
   /** The gate of one group. */
   final class GroupGate {
     private final GroupStatus status;
     private final Set<PendingRequest> heldRequests = new LinkedHashSet<>();
+
+    /** Those of {@code heldRequests} that wait only for the end of a backlog. */
+    private final Set<PendingRequest> heldLightRequests = new LinkedHashSet<>();
+
     private long congestionEndNanos = Long.MIN_VALUE;
 
     /** Its part of {@code releasedRequests}. */
@@ -97,6 +105,9 @@ final class BacklogGate {
         releaseRequest(pending, nowNanos);
       } else {
         heldRequests.add(pending);
+        if (isLightSender(pending)) {
+          heldLightRequests.add(pending);
+        }
         holdingGroups.add(this);
       }
       return pending.hasPassedGate();
@@ -105,8 +116,11 @@ final class BacklogGate {
     void removeRequest(PendingRequest pending) {
       if (pending.hasPassedGate()) {
         removeReleased(pending);
-      } else if (heldRequests.remove(pending) && heldRequests.isEmpty()) {
-        holdingGroups.remove(this);
+      } else if (heldRequests.remove(pending)) {
+        heldLightRequests.remove(pending);
+        if (heldRequests.isEmpty()) {
+          holdingGroups.remove(this);
+        }
       }
     }
 
@@ -124,8 +138,8 @@ final class BacklogGate {
       }
     }
 
-    private PendingRequest getOldestHeld() {
-      return heldRequests.iterator().next();
+    private PendingRequest getNextHeld() {
+      return (heldLightRequests.isEmpty() ? heldRequests : heldLightRequests).iterator().next();
     }
 
     private boolean detectBacklog(long nowNanos) {
@@ -184,7 +198,7 @@ final class BacklogGate {
     GroupGate next = null;
     for (GroupGate group : holdingGroups) {
       if (!group.detectBacklog(nowNanos)
-          && (hasRoom || nowNanos >= group.congestionEndNanos)
+          && (hasRoom || nowNanos >= group.congestionEndNanos || !group.heldLightRequests.isEmpty())
           && (next == null || RELEASE_ORDER.compare(group, next) < 0)) {
         next = group;
       }
@@ -192,7 +206,7 @@ final class BacklogGate {
     if (next == null) {
       return null;
     }
-    PendingRequest oldest = next.getOldestHeld();
+    PendingRequest oldest = next.getNextHeld();
     next.releaseRequest(oldest, nowNanos);
     return oldest;
   }
@@ -254,7 +268,10 @@ final class BacklogGate {
 
   /** Such a client adds little to the backlog, so it is outside the window that others may fill. */
   private static boolean isLightSender(PendingRequest pending) {
-    return pending.queue.requests.size() == 1 && RequestCosts.isLight(pending.signed);
+    List<PendingRequest> requests = pending.queue.requests;
+    return requests.size() <= MAX_LIGHT_SENDER_REQUESTS
+        && requests.get(0).equals(pending)
+        && RequestCosts.isLight(pending.signed);
   }
 
   /** It may be a substation's claim, and cannot apply before its session's earlier requests. */

@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,6 +131,12 @@ public final class ReplicaLinks implements LinkListener {
 
   public int getActiveMask() {
     return activeMask;
+  }
+
+  /** Returns whether every member of the view is active. */
+  public boolean areAllActive() {
+    return IntStream.range(0, links.length)
+        .allMatch(slot -> Slots.contains(activeMask, slot) || !lease.getView().isMember(slot));
   }
 
   /** Returns why the replicas refuse this client, or null. */

@@ -36,6 +36,11 @@ final class MessageQueue {
     return urgentCount > 0;
   }
 
+  /** Returns when the next message was submitted, or {@code Long.MAX_VALUE}. */
+  long getFirstSubmissionNanos() {
+    return messages.isEmpty() ? Long.MAX_VALUE : messages.getFirst().submittedAtNanos;
+  }
+
   boolean isEmpty() {
     return messages.isEmpty();
   }

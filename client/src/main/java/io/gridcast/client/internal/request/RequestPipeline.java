@@ -58,6 +58,7 @@ public final class RequestPipeline {
   private final LinkProbe probe;
   private final LinkEstimate estimate;
   private final RequestSender sender;
+  private final OutageRecovery recovery;
   private final TokenBucket requestRate;
   private long scanAtNanos = Long.MAX_VALUE;
   private long sentAtNanos = Long.MIN_VALUE;
@@ -83,6 +84,7 @@ public final class RequestPipeline {
     this.intervals = new IntervalQuorum(links::getHeardMask);
     this.probe = new LinkProbe(estimate);
     this.sender = new RequestSender(links, estimate, probe, nowNanos);
+    this.recovery = new OutageRecovery(links);
     this.completions = completions;
 
     this.queue = new MessageQueue(completions);
@@ -162,8 +164,16 @@ public final class RequestPipeline {
 
   public void resendRequests(int slotMask, long nowNanos) {
     sender.resetSlots(slotMask);
+    long oldestNanos = Math.min(session.getFirstSentNanos(), queue.getFirstSubmissionNanos());
+    recovery.addSlots(slotMask, nowNanos - Math.min(nowNanos, oldestNanos), nowNanos);
+    resumeRequests(nowNanos);
+  }
+
+  private void resumeRequests(long nowNanos) {
+    int slotMask =
+        recovery.takeSlots(queue.hasUrgentMessage() || session.hasUrgentRequest(), nowNanos);
     for (InFlightRequest request : session.getRequests()) {
-      if (request.acceptedReply == null) {
+      if (request.acceptedReply == null && slotMask != 0) {
         sender.resumeRequest(request, slotMask & ~request.finalReplyMask, nowNanos);
       }
     }
@@ -209,6 +219,13 @@ public final class RequestPipeline {
       failOverdue(timeouts, nowNanos);
     }
     session.abandonIfExpired(lease.getCertifiedMicros());
+    if (recovery.isWaiting()) {
+      resumeRequests(nowNanos);
+      if (recovery.isWaiting()) {
+        isPacing = false;
+        return Math.min(scanAtNanos, recovery.getDeadlineNanos());
+      }
+    }
     long intervalNanos = intervals.getIntervalNanos(estimate.getCellQueueingNanos(), nowNanos);
     estimate.setCellOverloaded(intervalNanos > 0);
     long deadlineNanos = Math.min(scanAtNanos, sendRequests(intervalNanos, nowNanos));
@@ -291,6 +308,11 @@ public final class RequestPipeline {
         && Integer.bitCount(links.getActiveMask()) >= Thresholds.MATCHING_COPIES
         && session.hasFreePosition(getWindow(intervalNanos))
         && (queue.isNextUrgent() || session.hasRoom(estimate.getWindowBytes()))) {
+      if (!queue.hasUrgentMessage()
+          && !estimate.isThin()
+          && recovery.isCutOff(Math.min(nowNanos, session.getFirstSentNanos()), nowNanos)) {
+        return Long.MAX_VALUE; // Any frame ends this.
+      }
       if (queue.exceedsExpiryTolerance(lease.getClock().getReducibleErrorNanos())) {
         needsClockSample = true;
         return Long.MAX_VALUE;

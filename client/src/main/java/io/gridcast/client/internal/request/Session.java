@@ -81,6 +81,15 @@ final class Session {
     return byteCount;
   }
 
+  /** Returns when the oldest unanswered request was first sent, or {@code Long.MAX_VALUE}. */
+  long getFirstSentNanos() {
+    return requests.isEmpty() ? Long.MAX_VALUE : requests.getFirst().sentAtNanos;
+  }
+
+  boolean hasUrgentRequest() {
+    return requests.stream().anyMatch(inFlight -> inFlight.request.urgent());
+  }
+
   /** Returns the id of this client's first session, or 0 before that. */
   long getFirstId() {
     return firstId;
