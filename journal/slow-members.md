@@ -29,7 +29,7 @@ In `SlowMemberScenarioTest`, a member at 6% of its speed was 6,097 messages behi
 
 - **Fetching by range.** Sending the fetches takes 1 µs each. The limit was the frames of a round, which a longer turn removes without a new frame.
 - **Slowing the shard for a member outside its quorum.** Two hostile members could ask for the same.
-- **Skipping to a checkpoint without a restart.** A member that cannot even apply its shard's entries still exits at 262,144, and restores a checkpoint. It has long cast no vote by then.
+- **Skipping to a checkpoint without a restart.** A member that cannot even apply its shard's entries still exits at 262,144, and restores a checkpoint. It has long cast no vote by then. `SlowMemberScenarioTest` shows that with a limit of 2,000.
 
 **A test near its limit.** Avoiding overtaken sources at first applied to every joiner. Under 600 ms of jitter, the admission in `CompactionScenarioTest` then took 24 s against its limit of 20.
 Over 16 seeds it took 5 to 24 s both before and after, mostly for the state transfer. Sources are now avoided only with over 128 missing batches.

@@ -123,6 +123,7 @@ final class ReplicaScript implements Network {
                 ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS,
                 1_000_000,
                 40,
+                ReplicaSettings.DEFAULT_MAX_UNAPPLIED_ENTRIES,
                 GroupLimits.DEFAULT),
             new ReplicaPorts(
                 getKey(OWN_SLOT),

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
  * @param checkpointIntervalMicros the agreed time between checkpoints; all replicas of a shard must
  *     use the same value
  * @param maxDirectRequestsPerSecond above this load the shard's busiest groups use proposals
+ * @param maxUnappliedEntries a replica that is further behind restarts from a checkpoint
  * @param declaredLimits this host's; they apply once a quorum of slots has declared them
  */
 public record ReplicaSettings(
@@ -25,10 +26,12 @@ public record ReplicaSettings(
     long hedgeDelayNanos,
     long checkpointIntervalMicros,
     int maxDirectRequestsPerSecond,
+    int maxUnappliedEntries,
     GroupLimits declaredLimits) {
   /** Leaves a third of a voter's budget for commands and repeated votes. */
   public static final int DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND = Budgets.VOTES_PER_SECOND * 2 / 3;
 
+  public static final int DEFAULT_MAX_UNAPPLIED_ENTRIES = 1 << 18;
   public static final long DEFAULT_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   public static final long DEFAULT_CHECKPOINT_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(10);
 

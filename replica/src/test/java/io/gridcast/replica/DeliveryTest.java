@@ -148,6 +148,7 @@ class DeliveryTest {
                 3 * MILLISECOND,
                 CHECKPOINT_INTERVAL_MICROS,
                 ReplicaSettings.DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND,
+                ReplicaSettings.DEFAULT_MAX_UNAPPLIED_ENTRIES,
                 GroupLimits.DEFAULT),
             new ReplicaPorts(
                 key,

@@ -3,9 +3,11 @@ package io.gridcast.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.Environment;
+import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Cpu;
@@ -66,6 +68,30 @@ class SlowMemberScenarioTest {
     long[] commandNanos = latencies.commandNanos();
     assertThat(commandNanos[commandNanos.length * 9 / 10]).isLessThan(Scenario.DEADLINE_NANOS);
     assertThat(latencies.getMaxCommandNanos()).isLessThan(3 * Scenario.DEADLINE_NANOS / 2);
+  }
+
+  @Test
+  void memberThatCannotEvenApplyExitsAndItsSuccessorCatchesUp() {
+    int slot = SLOW_SLOTS.get(0);
+    scenario.environment.setMaxUnappliedEntries(2000);
+    scenario.rebuildSlot(slot);
+    scenario.environment.setMaxUnappliedEntries(ReplicaSettings.DEFAULT_MAX_UNAPPLIED_ENTRIES);
+    SimulatedReplica slow = scenario.getReplica(slot);
+    Cpu cpu = scenario.environment.getMachine(slot).getCpu();
+    cpu.setCoreCount(2);
+    cpu.setStolenShare(0.96);
+    scenario.shard.getMembership().recordDisturbance(slot, 1);
+
+    for (int second = 0; second < 6 && slow.getProcess().isAlive(); second++) {
+      assertThat(group.measureBurst(2 * MESSAGES_PER_SECOND, Nanos.SECOND).getUpdatePercentile(100))
+          .isLessThan(Scenario.DEADLINE_NANOS);
+    }
+    assertThat(slow.findExitCause()).hasMessageContaining("too far behind the shard");
+
+    cpu.setStolenShare(0);
+    scenario.shard.getMembership().recordDisturbance(slot, -1);
+    scenario.waitForConvergence();
+    assertThat(scenario.shard.getReplicas()).hasSize(7).allMatch(scenario.shard::isMember);
   }
 
   enum Disturbance {

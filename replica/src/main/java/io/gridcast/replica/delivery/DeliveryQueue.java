@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * the entries, and reports how far they are and what is missing.
  */
 public final class DeliveryQueue {
-  private static final int MAX_ENTRIES = 1 << 18;
-
   // The most that one poll applies, however long its round's other work has taken.
   private static final long MAX_APPLY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_SLICES_PER_POLL = 10;
@@ -117,9 +115,8 @@ public final class DeliveryQueue {
     if (gapNanos != Long.MAX_VALUE) {
       return; // This incarnation only shows whether its checkpoint can be restored.
     }
-    if (countUnapplied() == MAX_ENTRIES) {
-      throw new IllegalStateException(
-          "unappliedEntryCount=" + MAX_ENTRIES + ": too far behind the shard");
+    if (countUnapplied() >= context.getSettings().maxUnappliedEntries()) {
+      throw new LogUnavailableException(countUnapplied());
     }
     lastIndex = entry.index();
     if (entry instanceof LogEntry.CheckpointCommitted commit) {

@@ -1,6 +1,6 @@
 package io.gridcast.replica.delivery;
 
-/** No peer supplies data that checkpoints have passed. The successor restores a newer one. */
+/** The replica cannot follow the log from its position. The successor restores a checkpoint. */
 public final class LogUnavailableException extends IllegalStateException {
   LogUnavailableException(String dataKind, long index) {
     super(
@@ -9,5 +9,9 @@ public final class LogUnavailableException extends IllegalStateException {
             + " at index="
             + index
             + "; restarting from a checkpoint");
+  }
+
+  LogUnavailableException(long unappliedCount) {
+    super("unappliedEntryCount=" + unappliedCount + ": too far behind the shard");
   }
 }

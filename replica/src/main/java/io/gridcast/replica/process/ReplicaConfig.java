@@ -128,6 +128,7 @@ public record ReplicaConfig(
         hedgeDelayNanos,
         checkpointIntervalMicros,
         ReplicaSettings.DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND,
+        ReplicaSettings.DEFAULT_MAX_UNAPPLIED_ENTRIES,
         limits);
   }
 

@@ -79,6 +79,7 @@ class AuthenticatorTest {
             1,
             1,
             1,
+            ReplicaSettings.DEFAULT_MAX_UNAPPLIED_ENTRIES,
             GroupLimits.DEFAULT),
         new Ed25519Verifier());
   }

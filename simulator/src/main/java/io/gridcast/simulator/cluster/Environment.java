@@ -1,6 +1,7 @@
 package io.gridcast.simulator.cluster;
 
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.simulator.runtime.Coroutine;
 import io.gridcast.simulator.runtime.DatagramNetwork;
 import io.gridcast.simulator.runtime.FakeKeyRegistry;
@@ -46,6 +47,7 @@ public final class Environment implements AutoCloseable {
   private boolean hasIoThreads;
   private boolean hasSealing;
   private @Nullable SharedPlacement sharedPlacement;
+  private int maxUnappliedEntries = ReplicaSettings.DEFAULT_MAX_UNAPPLIED_ENTRIES;
   private int batchSegmentBytes = SimulatedReplica.SEGMENT_BYTES;
   private GroupLimits groupLimits = GroupLimits.DEFAULT;
 
@@ -72,6 +74,15 @@ public final class Environment implements AutoCloseable {
 
   public CellSettings getSettings() {
     return settings;
+  }
+
+  int getMaxUnappliedEntries() {
+    return maxUnappliedEntries;
+  }
+
+  /** Applies to the replicas that start afterwards. */
+  public void setMaxUnappliedEntries(int entryCount) {
+    maxUnappliedEntries = entryCount;
   }
 
   int getBatchSegmentBytes() {

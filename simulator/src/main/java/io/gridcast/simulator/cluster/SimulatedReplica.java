@@ -87,6 +87,7 @@ public final class SimulatedReplica {
   private @Nullable LsmService stateService;
   private @Nullable SegmentedBatchLog batchLog;
   private @Nullable ReplicaCore core;
+  private @Nullable RuntimeException exitCause;
   private @Nullable ReplicaHandler handler;
   private @Nullable WormholePort wormholePort;
   private long notifiedViewNumber;
@@ -333,6 +334,11 @@ public final class SimulatedReplica {
     }
   }
 
+  /** Returns the exception that has ended the incarnation, if any. */
+  public @Nullable RuntimeException findExitCause() {
+    return exitCause;
+  }
+
   /** An exception ends the incarnation. It is a violation unless a fault explains it. */
   void handleFailure(RuntimeException failure) {
     boolean isDamage = failure instanceof DamagedStateException && getDirectory().wasDamaged();
@@ -346,6 +352,7 @@ public final class SimulatedReplica {
         && !(failure instanceof DiskDevice.InjectedIoException)) {
       throw Invariant.NO_CRASH.createViolation(failure, this);
     }
+    exitCause = failure;
     environment.addCoverage("DAMAGE_DETECTED", isDamage ? 1 : 0);
     environment.getTrace().recordEvent(this, "exits: " + failure);
     shard.getMembership().recordDisturbance(getSlot(), 0);

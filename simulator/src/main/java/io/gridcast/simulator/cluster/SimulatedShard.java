@@ -275,6 +275,7 @@ public final class SimulatedShard {
         environment.getSettings().getHedgeDelayNanos(),
         environment.getSettings().checkpointIntervalMicros(),
         environment.getSettings().maxDirectRequestsPerSecond(),
+        environment.getMaxUnappliedEntries(),
         environment.getGroupLimits());
   }
 
