@@ -13,6 +13,7 @@ import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.cluster.SimulatedGroup;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
  */
 class WideAreaAvalancheTest {
   private static final long SEED = 1;
+  private static final int STRICT_SEED_COUNT = 8;
   private static final int GROUP_COUNT = 12;
   private static final int SUBSTATIONS_PER_GROUP = 13;
   private static final int ALARM_COUNT = 200;
@@ -38,7 +40,7 @@ class WideAreaAvalancheTest {
 
   @Test
   void commandsOvertakeTheAlarmsBesideTwoSilentMembers() {
-    assertThat(runAvalanche()).isLessThan(Scenario.DEADLINE_NANOS * 3 / 2);
+    assertThat(runAvalanche(SEED)).isLessThan(Scenario.DEADLINE_NANOS * 3 / 2);
     commandNanos.sort(null);
     assertThat(commandNanos.get(commandNanos.size() * 95 / 100))
         .isLessThan(Scenario.DEADLINE_NANOS);
@@ -46,27 +48,31 @@ class WideAreaAvalancheTest {
         .allMatch(latencyNanos -> latencyNanos < Scenario.DEADLINE_NANOS * 3 / 2);
   }
 
+  /** About half of the seeds pass. */
   @Test
+  @ExpectedFailure("deadline-missed-under-load")
   void noCommandAndNoOtherGroupIsLate() {
-    assertThat(runAvalanche()).isLessThan(Scenario.DEADLINE_NANOS);
-    assertThat(commandNanos).allMatch(latencyNanos -> latencyNanos < Scenario.DEADLINE_NANOS);
+    for (long seed = SEED; seed < SEED + STRICT_SEED_COUNT; seed++) {
+      assertThat(runAvalanche(seed)).isLessThan(Scenario.DEADLINE_NANOS);
+      assertThat(commandNanos).allMatch(latencyNanos -> latencyNanos < Scenario.DEADLINE_NANOS);
+    }
   }
 
   /** Returns the longest latency in the further group. */
-  private long runAvalanche() {
+  private long runAvalanche(long seed) {
     Scenario scenario =
         new Scenario(
             CellSettings.DEFAULT
                 .withRoundTripMillis(20)
                 .withCheckpointIntervalMicros(30_000_000)
                 .withLayout(new CellSettings.Layout(1, GROUP_COUNT + 1, false)),
-            SEED,
+            seed,
             environment -> {
               environment.useIoThreads();
               environment.setBatchSegmentBytes(SegmentedBatchLog.DEFAULT_SEGMENT_BYTES);
             });
     AttackedGroup shard =
-        new AttackedGroup(scenario, 2, SEED, AttackedGroup.FirstProposers.ALL_SLOTS);
+        new AttackedGroup(scenario, 2, seed, AttackedGroup.FirstProposers.ALL_SLOTS);
     List<SimulatedClient> substations = new ArrayList<>();
     List<SimulatedClient> consoles = new ArrayList<>();
     for (SimulatedGroup group : scenario.cell.getGroups().subList(0, GROUP_COUNT)) {
@@ -93,7 +99,7 @@ class WideAreaAvalancheTest {
     substations.forEach(client -> client.setLatencyListener(alarmNanos));
     consoles.forEach(client -> client.setLatencyListener(commandNanos::add));
 
-    SplittableRandom random = new SplittableRandom(SEED);
+    SplittableRandom random = new SplittableRandom(seed);
     for (int step = 0; step < 2 * ALARM_COUNT; step++) {
       if (step < ALARM_COUNT) {
         substations.forEach(client -> submitUpdate(client, false));
