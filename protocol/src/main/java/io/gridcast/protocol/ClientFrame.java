@@ -271,6 +271,16 @@ public sealed interface ClientFrame extends Encodable {
     }
   }
 
+  /** Has the number of the client's messages that a stall has made late since its last report. */
+  record LateReport(int messageCount) implements ClientFrame {
+    private static final int TYPE = 29;
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      Varint.write(encoder.putByte(TYPE), messageCount);
+    }
+  }
+
   static ClientFrame readFrom(Decoder decoder) {
     int type = decoder.getByte();
     return switch (type) {
@@ -300,6 +310,8 @@ public sealed interface ClientFrame extends Encodable {
         yield new PlacementQuery(Credential.readFrom(decoder));
       }
       case WatchProgress.TYPE -> new WatchProgress();
+      case LateReport.TYPE ->
+          new LateReport(Varint.readInt(decoder, "messageCount", Integer.MAX_VALUE));
       default -> throw new MalformedDataException("unknown client frame type=" + type);
     };
   }

@@ -2,6 +2,9 @@ package io.gridcast.protocol;
 
 /** The size and count limits of the protocol between clients and replicas. */
 public final class Limits {
+  /** A message without a result after 200 ms is late. */
+  public static final long DEADLINE_NANOS = 200_000_000;
+
   /** The version in the first frame of every ordinary link. */
   public static final int PROTOCOL_VERSION = 5;
 

@@ -6,7 +6,7 @@ public enum ReplicaCounter {
   PROPOSED_BATCHES,
   HEDGED_BATCHES,
   FETCHED_BATCHES,
-  /** The messages that had no reply within 200 ms, with an estimate of those queued in clients. */
+  /** A lower bound on the messages that had no reply within 200 ms, with those in clients. */
   LATE_REQUESTS,
   /** The median time from a request's arrival to its reply, over the last few seconds. */
   LATENCY_P50_MICROS,

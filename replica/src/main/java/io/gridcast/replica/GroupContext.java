@@ -8,6 +8,7 @@ public final class GroupContext {
   private final int group;
   private final StateStore store;
   private final Runnable activator;
+  private final LateMessageTotal lateTotal;
   private long nextPollNanos = Long.MAX_VALUE;
 
   /** {@code activator} adds the group to those whose deadlines the shard checks. */
@@ -16,6 +17,7 @@ public final class GroupContext {
     this.group = group;
     this.store = shard.getPorts().shardStore().getGroupStore(group);
     this.activator = activator;
+    this.lateTotal = new LateMessageTotal(shard.getCounters(), shard.getStalls());
   }
 
   public ReplicaContext getShard() {
@@ -28,6 +30,10 @@ public final class GroupContext {
 
   public StateStore getStore() {
     return store;
+  }
+
+  public LateMessageTotal getLateTotal() {
+    return lateTotal;
   }
 
   /** Has the group polled in the core's next poll. */

@@ -88,8 +88,7 @@ final class GroupReplica implements GroupStatus {
     maintenanceVoter = new MaintenanceVoter(context, ordering.getRecordVoter());
     timerVoter = new TimerVoter(context, executor, ordering.getRecordVoter());
     latencies = new LatencyWindow(shard.context().getPorts().clock().getAsLong());
-    lateMessages =
-        new LateMessageCounter(shard.context().getCounters(), shard.context().getStalls());
+    lateMessages = new LateMessageCounter(context.getLateTotal(), shard.context().getStalls());
   }
 
   @Override
@@ -242,7 +241,7 @@ final class GroupReplica implements GroupStatus {
     return new GroupCounters(
         getGroup(),
         appliedMessageCount,
-        lateMessages.getLateCount(),
+        context.getLateTotal().getTotal(),
         latencies.getP50Micros(),
         latencies.getP99Micros(),
         context.getStore().getStateBytes(),

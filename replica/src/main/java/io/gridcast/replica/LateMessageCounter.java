@@ -2,7 +2,6 @@ package io.gridcast.replica;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Limits;
-import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.Request;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * the sender was blocked, so its next messages count as queued too.
  */
 final class LateMessageCounter {
-  static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long LATE_NANOS = Limits.DEADLINE_NANOS;
 
   /** A client sends its queue over several round trips. */
   private static final long MAX_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -29,10 +28,9 @@ final class LateMessageCounter {
   /** Exceeds the time from one drop of an unanswered request to the drop of its next copy. */
   private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  private final Counters shardCounters;
+  private final LateMessageTotal total;
   private final StallDetector stalls;
   private final Map<SessionKey, Delay> delays = new HashMap<>();
-  private long lateCount;
 
   private record SessionKey(ClientId client, long session) {
     SessionKey(Request request) {
@@ -63,13 +61,9 @@ final class LateMessageCounter {
     long lateQueuedCount;
   }
 
-  LateMessageCounter(Counters shardCounters, StallDetector stalls) {
+  LateMessageCounter(LateMessageTotal total, StallDetector stalls) {
+    this.total = total;
     this.stalls = stalls;
-    this.shardCounters = shardCounters;
-  }
-
-  long getLateCount() {
-    return lateCount;
   }
 
   /** Takes a request at its reply, or at its drop. */
@@ -93,7 +87,7 @@ final class LateMessageCounter {
           delay.endNanos = nowNanos;
         }
         delay.clientQueuedCount += wasQueued ? messageCount : 0;
-        addQueuedMessages(delay, messageCount, arrivalNanos, nowNanos);
+        addQueuedMessages(delay, request, arrivalNanos, nowNanos);
         return;
       }
       // Small requests have a larger window.
@@ -106,7 +100,7 @@ final class LateMessageCounter {
     }
     long startNanos = stalls.getWaitStartNanos(arrivalNanos);
     if (nowNanos - startNanos > LATE_NANOS) {
-      addMessages(messageCount);
+      total.addOwnCount(request.getClient(), messageCount, nowNanos);
       if (delay != null || delays.size() < MAX_SESSION_COUNT) {
         delay = delays.computeIfAbsent(new SessionKey(request), key -> new Delay());
         recordRate(delay, request);
@@ -123,6 +117,7 @@ final class LateMessageCounter {
 
   void removeIdleSessions(long nowNanos) {
     delays.values().removeIf(delay -> nowNanos - delay.endNanos > MAX_IDLE_NANOS);
+    total.removeIdleClients(nowNanos);
   }
 
   /** Assumes that {@code request} has the lifetime of the last late one. */
@@ -153,7 +148,8 @@ final class LateMessageCounter {
             < MIN_QUEUED_FRACTION * (double) lateSpanNanos;
   }
 
-  private void addQueuedMessages(Delay delay, int messageCount, long arrivalNanos, long nowNanos) {
+  private void addQueuedMessages(Delay delay, Request request, long arrivalNanos, long nowNanos) {
+    int messageCount = request.operations().size();
     delay.queuedCount += messageCount;
     delay.measuredLateCount += nowNanos - arrivalNanos > LATE_NANOS ? messageCount : 0;
     double lateFraction =
@@ -164,13 +160,8 @@ final class LateMessageCounter {
             delay.measuredLateCount,
             (long) ((double) delay.queuedCount * Math.min(1, lateFraction)));
     if (estimate > delay.lateQueuedCount) {
-      addMessages(estimate - delay.lateQueuedCount);
+      total.addOwnCount(request.getClient(), estimate - delay.lateQueuedCount, nowNanos);
       delay.lateQueuedCount = estimate;
     }
-  }
-
-  private void addMessages(long messageCount) {
-    lateCount += messageCount;
-    shardCounters.add(ReplicaCounter.LATE_REQUESTS, messageCount);
   }
 }

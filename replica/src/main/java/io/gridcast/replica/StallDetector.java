@@ -1,5 +1,6 @@
 package io.gridcast.replica;
 
+import io.gridcast.protocol.Limits;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -30,7 +31,7 @@ public final class StallDetector {
   }
 
   void detectPause(long nowNanos) {
-    if (deadlineNanos < nowNanos - LateMessageCounter.LATE_NANOS) {
+    if (deadlineNanos < nowNanos - Limits.DEADLINE_NANOS) {
       hasStall = true;
       startNanos = pollNanos;
       startMicros = pollMicros;
@@ -46,6 +47,10 @@ public final class StallDetector {
       long offsetNanos = TimeUnit.MICROSECONDS.toNanos(timestampMicros - startMicros);
       hasStall = offsetNanos < MARGIN_NANOS || offsetNanos > endNanos - startNanos - MARGIN_NANOS;
     }
+  }
+
+  boolean hasStallSince(long sinceNanos) {
+    return hasStall && endNanos > sinceNanos;
   }
 
   /** Returns since when a request that was read at {@code arrivalNanos} may have waited. */

@@ -14,16 +14,39 @@ import org.junit.jupiter.api.Test;
 class LateMessageCounterTest {
   private static final long MILLISECOND = 1_000_000;
 
-  private final LateMessageCounter counter =
-      new LateMessageCounter(new Counters(0), new StallDetector());
+  private static final ClientId CLIENT = ClientId.ofSubstation(0);
+
+  private final LateMessageTotal total = new LateMessageTotal(new Counters(0), new StallDetector());
+  private final LateMessageCounter counter = new LateMessageCounter(total, new StallDetector());
+
+  @Test
+  void reportReplacesOwnCountOfItsClientInEitherOrder() {
+    recordRequest(1, 7, 0, 10_000);
+    total.addReport(CLIENT, 100, 11_000 * MILLISECOND);
+    recordRequest(2, 7, 0, 12_000);
+    total.addReport(ClientId.ofConsole(0), 5, 13_000 * MILLISECOND);
+
+    assertThat(total.getTotal()).isEqualTo(105);
+  }
+
+  @Test
+  void reportsAreBoundedAndCountOnlyAfterAnObservedStall() {
+    total.addReport(CLIENT, 100, 0);
+    assertThat(total.getTotal()).isZero();
+
+    recordRequest(1, 7, 0, 10_000);
+    total.addReport(CLIENT, Integer.MAX_VALUE, 69_000 * MILLISECOND);
+    total.addReport(ClientId.ofConsole(0), 100, 71_000 * MILLISECOND);
+    assertThat(total.getTotal()).isEqualTo(LateMessageTotal.MAX_REPORTED_COUNT);
+  }
 
   @Test
   void countsEachMessageOfDroppedRequestOnce() {
     recordRequest(1, 7, 0, 10_000);
-    assertThat(counter.getLateCount()).isEqualTo(7);
+    assertThat(total.getTotal()).isEqualTo(7);
 
     recordRequest(1, 7, 11_000, 12_000);
-    assertThat(counter.getLateCount()).isEqualTo(7);
+    assertThat(total.getTotal()).isEqualTo(7);
   }
 
   @Test
@@ -31,7 +54,7 @@ class LateMessageCounterTest {
     recordRequest(1, 100, 0, 6000);
     recordRequest(2, 100, 6001, 6005);
 
-    assertThat(counter.getLateCount()).isEqualTo(100);
+    assertThat(total.getTotal()).isEqualTo(100);
   }
 
   @Test
@@ -45,7 +68,7 @@ class LateMessageCounterTest {
     }
 
     // At 25 messages/s, 145 were submitted over 200 ms before the stall's end.
-    assertThat(counter.getLateCount()).isBetween(140L, 150L);
+    assertThat(total.getTotal()).isBetween(140L, 150L);
   }
 
   @Test
@@ -56,7 +79,7 @@ class LateMessageCounterTest {
 
     recordRequest(5, 200, 6300, 6301, 6310);
 
-    assertThat(counter.getLateCount()).isEqualTo(4);
+    assertThat(total.getTotal()).isEqualTo(4);
   }
 
   /** As {@code publish}, it has 16 messages in flight, and submits more as those commit. */
@@ -72,7 +95,7 @@ class LateMessageCounterTest {
       recordRequest(6 + index, 16, submissionMillis, submissionMillis + 1, submissionMillis + 30);
     }
 
-    assertThat(counter.getLateCount()).isBetween(140L, 150L);
+    assertThat(total.getTotal()).isBetween(140L, 150L);
   }
 
   @Test
@@ -89,7 +112,7 @@ class LateMessageCounterTest {
     }
 
     // At 25 messages/s, 195 were submitted over 200 ms before the second delay's end.
-    assertThat(counter.getLateCount()).isBetween(190L, 200L);
+    assertThat(total.getTotal()).isBetween(190L, 200L);
   }
 
   @Test
@@ -101,7 +124,7 @@ class LateMessageCounterTest {
 
     recordRequest(6, 200, 6300, 6301, 6310);
 
-    assertThat(counter.getLateCount()).isBetween(140L, 150L);
+    assertThat(total.getTotal()).isBetween(140L, 150L);
   }
 
   /** Its expiry says nothing about the time of its submission. */

@@ -4,18 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.gridcast.client.SendOptions;
-import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.simulator.check.TestMessage;
 import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,24 +28,31 @@ class LateCountScenarioTest {
   private long clientLateCount;
 
   @ParameterizedTest
-  @CsvSource({"4, 6000", "4, 600", "5, 5000", "7, 3000", "4, 13000"})
+  @CsvSource({"4, 6000", "4, 600", "5, 5000", "7, 3000", "4, 13000", "4, 25000", "7, 25000"})
   void thirdHighestCountMatchesClient(int pausedCount, long pauseMillis) {
     runPause(pausedCount, pauseMillis);
 
     assertThat(clientLateCount).isGreaterThan(5);
-    // A message that times out in the client's queue reaches no replica.
-    int unsentCount = Math.max(0, scenario.workload.getFailureCount() - Limits.ORDINARY_WINDOW);
     assertThat(listLateCounts().get(Thresholds.SLOT_COUNT - 1 - Thresholds.MAX_HOSTILE))
         .as("the third-highest of %s", listLateCounts())
-        .isCloseTo(clientLateCount - unsentCount, within(5L));
+        .isCloseTo(clientLateCount, within(5L));
   }
 
   @Test
-  @ExpectedFailure("late-count-misses-late-messages")
   void countIncludesMessagesThatTimedOutInTheClientsQueue() {
     runPause(4, 13_000);
 
     assertThat(listLateCounts().get(Thresholds.SLOT_COUNT - 1 - Thresholds.MAX_HOSTILE))
+        .isCloseTo(clientLateCount, within(5L));
+  }
+
+  @Test
+  void countIncludesMessagesOfAStallOfTheWormholes() {
+    runPause(slot -> scenario.faults.pauseWormhole(slot), 4, 20_000);
+
+    assertThat(clientLateCount).isGreaterThan(490);
+    assertThat(listLateCounts().get(Thresholds.SLOT_COUNT - 1 - Thresholds.MAX_HOSTILE))
+        .as("the third-highest of %s", listLateCounts())
         .isCloseTo(clientLateCount, within(5L));
   }
 
@@ -83,7 +89,7 @@ class LateCountScenarioTest {
   private void runPauseWithWindow() {
     SimulatedClient client = scenario.workload.getClients().get(0);
     sendMessages(client, 1000);
-    Fault pause = pauseReplicas(4);
+    Fault pause = pauseSlots(this::pauseReplica, 4);
     Deque<Long> waitNanos = new ArrayDeque<>();
     client.setLatencyListener(
         nanos -> clientLateCount += waitNanos.remove() + nanos > Scenario.DEADLINE_NANOS ? 1 : 0);
@@ -102,10 +108,14 @@ class LateCountScenarioTest {
   }
 
   private void runPause(int pausedCount, long pauseMillis) {
+    runPause(this::pauseReplica, pausedCount, pauseMillis);
+  }
+
+  private void runPause(IntFunction<Fault> pauser, int pausedCount, long pauseMillis) {
     SimulatedClient client = scenario.workload.getClients().get(0);
     client.setLatencyListener(nanos -> clientLateCount += nanos > Scenario.DEADLINE_NANOS ? 1 : 0);
     sendMessages(client, 1000);
-    Fault pause = pauseReplicas(pausedCount);
+    Fault pause = pauseSlots(pauser, pausedCount);
     sendMessages(client, pauseMillis);
     pause.end();
     sendMessages(client, 3000);
@@ -120,11 +130,12 @@ class LateCountScenarioTest {
     }
   }
 
-  private Fault pauseReplicas(int pausedCount) {
-    return Fault.combineFaults(
-        IntStream.range(0, pausedCount)
-            .mapToObj(slot -> scenario.faults.pauseReplica(0, slot))
-            .toList());
+  private Fault pauseReplica(int slot) {
+    return scenario.faults.pauseReplica(0, slot);
+  }
+
+  private static Fault pauseSlots(IntFunction<Fault> pauser, int pausedCount) {
+    return Fault.combineFaults(IntStream.range(0, pausedCount).mapToObj(pauser).toList());
   }
 
   private static void submitMessage(SimulatedClient client) {

@@ -21,6 +21,7 @@ import io.gridcast.client.internal.link.ReplicaLinks;
 import io.gridcast.client.internal.link.ShardRoute;
 import io.gridcast.client.internal.request.BasisRead;
 import io.gridcast.client.internal.request.Completions;
+import io.gridcast.client.internal.request.LateReporter;
 import io.gridcast.client.internal.request.MessageBudget;
 import io.gridcast.client.internal.request.PendingMessage;
 import io.gridcast.client.internal.request.RequestPipeline;
@@ -60,6 +61,7 @@ public final class ClientCore {
   private final ShardRoute route;
   private final ReplicaLinks links;
   private final LeaseRenewer renewer;
+  private final LateReporter lateReporter;
   private final ProgressQuorum progress;
   private final RequestPipeline pipeline;
   private final Subscriptions subscriptions;
@@ -108,12 +110,17 @@ public final class ClientCore {
     Credential credential = access.credential();
     this.placement = placement;
     budget = new MessageBudget(settings);
-    completions = new Completions(budget);
     lease = new Lease(access.descriptor(), verifier, random, placement.isPinned());
 
     LinkEstimate estimate = new LinkEstimate(settings.hedgeDelayNanos());
     route = new ShardRoute(access.descriptor(), placement, network);
     links = new ReplicaLinks(credential, route, lease, estimate, random, limiter, new LinkEvents());
+    lateReporter = new LateReporter(links);
+    completions =
+        new Completions(
+            budget,
+            (message, hasResult) ->
+                lateReporter.recordCompletion(message, hasResult, polledAtNanos));
     renewer = new LeaseRenewer(lease, links, estimate, random);
     progress = new ProgressQuorum(links, lease.getClock());
     pipeline =
@@ -206,6 +213,7 @@ public final class ClientCore {
             deadlineNanos,
             renewer.poll(pipeline.needsClockSample(), pipeline.hasUnsentMessages(), nowNanos));
     deadlineNanos = Math.min(deadlineNanos, progress.poll(nowNanos));
+    deadlineNanos = Math.min(deadlineNanos, lateReporter.poll(nowNanos));
     deadlineNanos = Math.min(deadlineNanos, links.getDeadlineNanos());
     hasSubscriptionChange |= neededClockSample && !pipeline.needsClockSample();
     return completions.isEmpty() && !hasSubscriptionChange ? deadlineNanos : nowNanos;

@@ -259,7 +259,7 @@ final class HostMetrics {
         group.getCounter(replica, ReplicaCounter.APPLIED_MESSAGES));
     metrics.addCounter(
         "replica_late_requests",
-        "Messages without a reply within 200 ms, as the replica estimates.",
+        "A lower bound on the messages without a reply within 200 ms, as the replica reports.",
         labels,
         group.getCounter(replica, ReplicaCounter.LATE_REQUESTS));
     metrics.addCounter(

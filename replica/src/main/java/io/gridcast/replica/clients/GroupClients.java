@@ -313,6 +313,8 @@ public final class GroupClients {
       subscriptions.subscribe(sender, request);
     } else if (frame instanceof ClientFrame.WatchProgress) {
       clients.watchProgress(sender);
+    } else if (frame instanceof ClientFrame.LateReport report && !isRevoked(sender.credential)) {
+      group.getLateTotal().addReport(sender.account.client, report.messageCount(), nowNanos);
     } else if (frame instanceof ClientFrame.Unsubscribe request) {
       subscriptions.unsubscribe(sender, request.stream());
     }

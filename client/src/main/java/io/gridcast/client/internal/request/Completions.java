@@ -3,25 +3,37 @@ package io.gridcast.client.internal.request;
 import io.gridcast.client.GridcastException;
 import io.gridcast.client.Result;
 import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
 
 /** Defers listener calls until the core's state is consistent, so a listener may call the core. */
 public final class Completions {
   private final MessageBudget budget;
+  private final BiConsumer<PendingMessage, Boolean> observer;
   private final ArrayDeque<Runnable> calls = new ArrayDeque<>();
 
-  public Completions(MessageBudget budget) {
+  /** {@code observer} gets each message before its listener, and whether it has a result. */
+  public Completions(MessageBudget budget, BiConsumer<PendingMessage, Boolean> observer) {
     this.budget = budget;
+    this.observer = observer;
   }
 
   public void completeMessage(PendingMessage message, Result result) {
     if (markCompleted(message)) {
-      calls.addLast(() -> message.listener.onResult(result));
+      calls.addLast(
+          () -> {
+            observer.accept(message, true);
+            message.listener.onResult(result);
+          });
     }
   }
 
   public void failMessage(PendingMessage message, GridcastException failure) {
     if (markCompleted(message)) {
-      calls.addLast(() -> message.listener.onFailure(failure));
+      calls.addLast(
+          () -> {
+            observer.accept(message, false);
+            message.listener.onFailure(failure);
+          });
     }
   }
 
