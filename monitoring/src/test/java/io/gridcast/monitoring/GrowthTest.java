@@ -197,7 +197,7 @@ class GrowthTest {
         .hosts()
         .forEach(spec -> endpoints.put(spec.name(), "127.0.0.1:" + server.getAddress().getPort()));
     RemoteHosts hosts = RemoteHosts.start(inventory, endpoints);
-    hosts.waitForFirstAnswers();
+    hosts.waitForRecentAnswers();
     return hosts;
   }
 

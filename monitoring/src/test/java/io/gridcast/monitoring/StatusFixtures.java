@@ -192,10 +192,11 @@ final class StatusFixtures {
     List<ShardStatus.Slot> slots = new ArrayList<>();
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       boolean rebuilding = group == REBUILDING_GROUP && slot == 3;
+      Member.State runningState = rebuilding ? Member.State.JOINING : Member.State.MEMBER;
       slots.add(
           new ShardStatus.Slot(
               slot,
-              rebuilding ? Member.State.JOINING : Member.State.MEMBER,
+              incarnations.applyAsLong(slot) == 0 ? Member.State.DOWN : runningState,
               incarnations.applyAsLong(slot),
               (group + slot) % 7 * 180_000L,
               0,

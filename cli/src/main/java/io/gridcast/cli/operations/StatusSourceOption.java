@@ -43,7 +43,7 @@ final class StatusSourceOption {
           "expected either --dir, or --inventory with optional --endpoint");
     }
     RemoteHosts hosts = RemoteHosts.start(InventoryFile.read(inventoryFile), endpoints);
-    hosts.waitForFirstAnswers();
+    hosts.waitForRecentAnswers();
     return hosts;
   }
 }

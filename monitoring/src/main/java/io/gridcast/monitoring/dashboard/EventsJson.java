@@ -103,7 +103,7 @@ final class EventsJson {
     Incident.Key key = incident.key();
     String kind =
         switch (key.type()) {
-          case Incident.OUTAGE -> "outage";
+          case Incident.OUTAGE, Incident.UNOBSERVED -> key.type();
           case Incident.SLOT_FAILURE, "host_unreachable" -> "failure";
           default -> "alarm";
         };

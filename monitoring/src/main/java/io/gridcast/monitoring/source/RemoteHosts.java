@@ -34,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Polls the status endpoint of every host in an inventory. A slow host delays no other. */
@@ -51,6 +52,7 @@ public final class RemoteHosts implements StatusSource {
   private final Map<String, Sample> samples = new ConcurrentHashMap<>();
   private final Map<URI, InetAddress> lastAddresses = new ConcurrentHashMap<>();
   private final ScheduledExecutorService pollers;
+  private long readAtNanos = System.nanoTime();
 
   /** {@code history} and {@code placements} are the last known ones, however old. */
   private record Sample(
@@ -92,16 +94,22 @@ public final class RemoteHosts implements StatusSource {
     return result;
   }
 
+  /** After a pause of this process the samples are outdated, which says nothing of the hosts. */
   @Override
-  public DeploymentStatus get() {
+  public synchronized DeploymentStatus get() {
+    if (System.nanoTime() - readAtNanos > MAX_AGE_NANOS / 2) {
+      waitForRecentAnswers();
+    }
+    readAtNanos = System.nanoTime();
     return StatusCollector.mergeReports(hosts.stream().map(this::getReport).toList());
   }
 
   /** Returns once each host has answered or failed, or when an answer would be out of date. */
-  public void waitForFirstAnswers() throws InterruptedException {
+  public void waitForRecentAnswers() {
     long startNanos = System.nanoTime();
-    while (samples.size() < hosts.size() && System.nanoTime() - startNanos < MAX_AGE_NANOS) {
-      Thread.sleep(10);
+    while (!hosts.stream().allMatch(host -> findRecentSample(host) != null)
+        && System.nanoTime() - startNanos < MAX_AGE_NANOS) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
     }
   }
 
@@ -130,10 +138,17 @@ public final class RemoteHosts implements StatusSource {
   }
 
   private HostReport getReport(HostBundle host) {
-    Sample sample = samples.get(host.host().name());
-    return sample != null && System.nanoTime() - sample.receivedNanos() < MAX_AGE_NANOS
+    Sample sample = findRecentSample(host);
+    return sample != null
         ? sample.report()
         : createFailedReport(host, getLastPlacements(host), "no recent answer");
+  }
+
+  private @Nullable Sample findRecentSample(HostBundle host) {
+    Sample sample = samples.get(host.host().name());
+    return sample != null && System.nanoTime() - sample.receivedNanos() < MAX_AGE_NANOS
+        ? sample
+        : null;
   }
 
   private PlacementHistory getLastPlacements(HostBundle host) {

@@ -25,7 +25,8 @@ public final class HistoryRecorder {
     this.host = host;
     long observedMillis = OBSERVED_MILLIS_FILE.readValue(host);
     if (observedMillis != 0) {
-      incidents.restoreIncidents(HostHistory.readHistory(host).incidents(), observedMillis);
+      incidents.restoreIncidents(
+          host.host().cell(), HostHistory.readHistory(host).incidents(), observedMillis);
     }
   }
 

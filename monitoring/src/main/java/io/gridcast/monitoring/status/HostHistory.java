@@ -17,7 +17,7 @@ public record HostHistory(List<AuditEvent> events, List<Incident> incidents) {
     return new HostHistory(
         events,
         incidents.stream()
-            .filter(incident -> !incident.isActive() || incident.isHostOffline())
+            .filter(incident -> !incident.isActive() || incident.isHostRecord())
             .toList());
   }
 

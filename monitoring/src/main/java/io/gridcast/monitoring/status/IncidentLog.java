@@ -5,10 +5,12 @@ import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.ShardStatus;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Derives incidents from successive statuses. Not thread-safe. */
@@ -23,10 +25,23 @@ public final class IncidentLog {
 
   private final Map<Incident.Key, Incident> active = new LinkedHashMap<>();
   private final Map<String, Deque<Incident>> endedByType = new LinkedHashMap<>();
+  private final FirstStart firstStart = new FirstStart();
+
+  /** The active incidents that only wait for a first start. They are dropped at their end. */
+  private final Set<Incident.Key> provisionalKeys = new HashSet<>();
+
   private long observedMillis;
 
-  /** Continues an earlier log, whose last observation was at {@code lastObservedMillis}. */
-  void restoreIncidents(List<Incident> incidents, long lastObservedMillis) {
+  /** Whether the last observation was that of an earlier process. */
+  private boolean isRestored;
+
+  /**
+   * Continues the earlier log of a host of {@code cell}, last observed at {@code
+   * lastObservedMillis}.
+   */
+  void restoreIncidents(int cell, List<Incident> incidents, long lastObservedMillis) {
+    isRestored = true;
+    firstStart.markStarted(cell);
     observedMillis = lastObservedMillis;
     incidents.forEach(
         incident ->
@@ -35,37 +50,51 @@ public final class IncidentLog {
   }
 
   public void recordStatus(DeploymentStatus status, long nowMillis) {
-    recordConditions(collectReasons(status), nowMillis);
+    recordConditions(status, collectReasons(status), nowMillis);
   }
 
   /** Like {@link #recordStatus}, and records when {@code host}, the observer, was offline. */
   void recordOwnStatus(DeploymentStatus status, HostBundle host, long nowMillis) {
-    Incident.Key key =
-        new Incident.Key(Incident.HOST_OFFLINE, host.host().cell(), -1, host.getSlot());
     if (hasObservationGap(nowMillis)) {
+      // A host's processes end with its launcher, but they run on while that is paused.
+      Incident.Key key =
+          Incident.Key.createForHost(
+              isRestored ? Incident.HOST_OFFLINE : Incident.HOST_PAUSED, host);
       addEndedIncident(new Incident(key, OFFLINE_REASON, observedMillis, nowMillis));
     }
+    isRestored = false;
     Map<Incident.Key, String> reasons = collectReasons(status);
     if (status.hosts().stream().noneMatch(HostReport::hasCoordinator)) {
-      reasons.put(key, OFFLINE_REASON);
+      reasons.put(Incident.Key.createForHost(Incident.HOST_OFFLINE, host), OFFLINE_REASON);
     }
-    recordConditions(reasons, nowMillis);
+    recordConditions(status, reasons, nowMillis);
   }
 
   long getObservedMillis() {
     return observedMillis;
   }
 
-  private void recordConditions(Map<Incident.Key, String> reasons, long nowMillis) {
+  private void recordConditions(
+      DeploymentStatus status, Map<Incident.Key, String> reasons, long nowMillis) {
     long endMillis = hasObservationGap(nowMillis) ? observedMillis : nowMillis;
     for (Incident incident : List.copyOf(active.values())) {
       if (!reasons.containsKey(incident.key())) {
         active.remove(incident.key());
-        addEndedIncident(incident.withEnd(endMillis));
+        if (!provisionalKeys.remove(incident.key())) {
+          addEndedIncident(incident.withEnd(endMillis));
+        }
       }
     }
+    firstStart.recordStatus(status);
     reasons.forEach(
-        (key, reason) -> active.putIfAbsent(key, new Incident(key, reason, nowMillis, 0)));
+        (key, reason) -> {
+          boolean isNew = active.putIfAbsent(key, new Incident(key, reason, nowMillis, 0)) == null;
+          if (!firstStart.isAwaited(key, status)) {
+            provisionalKeys.remove(key);
+          } else if (isNew) {
+            provisionalKeys.add(key);
+          }
+        });
     observedMillis = nowMillis;
   }
 
@@ -101,13 +130,15 @@ public final class IncidentLog {
       // A single host whose own wormhole does not answer knows nothing about its cell.
       if (status.hosts().size() > 1 && !status.cells().containsKey(host.getCell())) {
         reasons.put(
-            Incident.Key.createForOutage(host.getCell()),
+            Incident.Key.createForCell(Incident.UNOBSERVED, host.getCell()),
             "No host of the cell answers the dashboard.");
       }
     }
     for (GroupReport shard : status.listShards()) {
       if (shard.logState() == CellLogState.STOPPED) {
-        reasons.put(Incident.Key.createForOutage(shard.cell()), "The cell's log commits nothing.");
+        reasons.put(
+            Incident.Key.createForCell(Incident.OUTAGE, shard.cell()),
+            "The cell's log commits nothing.");
       } else if (shard.isCurrent() && shard.isShardStopped()) {
         reasons.put(
             new Incident.Key(Incident.OUTAGE, shard.cell(), shard.getShard(), -1),

@@ -16,13 +16,13 @@ public final class Timeline {
   public Timeline(Stream<Incident> observations, long nowMillis) {
     this.nowMillis = nowMillis;
     List<Incident> incidents = observations.toList();
-    addIncidents(incidents.stream().filter(Incident::isHostOffline));
+    addIncidents(incidents.stream().filter(Incident::isHostRecord));
     List<Incident> outages = CellOutages.listOutages(listIncidents());
     earlier.clear();
     latest.clear();
     addIncidents(
         Stream.concat(
-            incidents.stream().filter(incident -> !incident.isHostOffline()), outages.stream()));
+            incidents.stream().filter(incident -> !incident.isHostRecord()), outages.stream()));
   }
 
   public long getNowMillis() {

@@ -1,7 +1,7 @@
 import { createBadge, createElement, formatDuration, formatTime, getElement, setKey, updateChildren } from "./elements.js";
 
 const MAX_ALARM_COUNT = 100;
-const HEALTH_BY_KIND = { outage: "unavailable", rebuild: "rebuilding" };
+const HEALTH_BY_KIND = { outage: "unavailable", rebuild: "rebuilding", unobserved: "unknown" };
 
 function formatGroups(ids) {
   const sorted = ids.toSorted((first, second) => first - second);
