@@ -22,7 +22,6 @@ import io.gridcast.provisioning.bundle.ClientRegistry;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.files.FileTrees;
-import io.gridcast.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -277,7 +276,15 @@ class RevocationIT {
 
   @Test
   void rotationOfAllClientsRefusesToOmitOneWithAPendingRevocation() throws Exception {
-    Path copy = supersedeInterruptedReplacement(36);
+    runInProcess(directory, "add --console 36 --groups 0");
+    Path copy = copyAdministratorFiles("copy-36");
+    Object[] arguments = {"client", "revoke", "--dir", copy, "--console", 36};
+    CommandKiller.suspendCommand(
+            gridcast, new Breakpoint(Provisioner.class, "sendRosters", 1), arguments)
+        .close();
+    // Neither of these revokes the key.
+    runInProcess(directory, "add --console 36 --groups 1");
+    runInProcess(directory, "rotate --console 36");
 
     CommandRun rotation = new CommandRun("client rotate --all", "--dir", copy.toString());
 
@@ -286,7 +293,6 @@ class RevocationIT {
   }
 
   @Test
-  @ExpectedFailure("superseded-add-stays-revoking")
   void replacementInAnotherCopyEndsAPendingRevocation() throws Exception {
     Path copy = supersedeInterruptedReplacement(37);
     Provisioner provisioner = Provisioner.connect(Deployment.open(copy));
@@ -294,6 +300,7 @@ class RevocationIT {
     provisioner.fetchEntries(ClientId.ofConsole(37));
 
     assertThat(provisioner.isRevocationPending(ClientId.ofConsole(37))).isFalse();
+    runInProcess(copy, "rotate --console 37");
   }
 
   @Test

@@ -131,7 +131,6 @@ public final class AuthorityRotation {
   static void revokeOutdatedKeys(Deployment deployment, ClientList clients, Consumer<String> log)
       throws IOException {
     ClientRegistry registry = deployment.getClientRegistry();
-    Provisioner provisioner = new Provisioner(deployment);
     long generation = deployment.getAuthorityGeneration();
     CellKeys keys = deployment.getGroupDescriptor(0).rotatedKeys();
     Map<Integer, List<RosterEntry>> raisedEntries = new TreeMap<>();
@@ -154,12 +153,11 @@ public final class AuthorityRotation {
                 + " stays valid, since the present authority key has signed its bundle; if its own"
                 + " key precedes the rotation, `gridcast client add` replaces it");
       } else {
-        boolean isPending = provisioner.isRevocationPending(client);
         registry.recordRevocation(
             client,
             Math.max(generation, registry.getMinimumGeneration(client)),
             List.copyOf(groups));
-        new PendingRevocation(List.copyOf(groups), isPending).writeFile(deployment, client);
+        PendingRevocation.recordGroups(deployment, client, List.copyOf(groups));
         log.accept(client + " is revoked until `gridcast client add`");
       }
     }

@@ -29,11 +29,10 @@ import org.jspecify.annotations.Nullable;
 /** The client bundles of a deployment, and the credential generation that each client is at. */
 public final class ClientRegistry {
   private static final String BUNDLE_SUFFIX = ".bundle";
+  private static final String CLIENT_NAME = "(substation|console|administrator)-(\\d{1,10})";
   private static final Pattern BUNDLE_FILE =
-      Pattern.compile("(substation|console|administrator)-\\d+" + Pattern.quote(BUNDLE_SUFFIX));
+      Pattern.compile(CLIENT_NAME + Pattern.quote(BUNDLE_SUFFIX));
   private static final String REVOCATION_SUFFIX = ".revoked";
-  private static final Pattern REVOCATION_FILE =
-      Pattern.compile("(substation|console)-(\\d{1,10})" + Pattern.quote(REVOCATION_SUFFIX));
   private static final int VERSION = 1;
   private static final int REVOCATION_VERSION = 2;
 
@@ -118,7 +117,8 @@ public final class ClientRegistry {
    * the marker file.
    */
   public boolean isReadOnly(ClientId client) throws IOException {
-    return Files.exists(getReadOnlyFile(client))
+    return client.equals(Provisioner.BACKUP_CLIENT)
+        || Files.exists(getReadOnlyFile(client))
         || findBundle(client)
             .filter(
                 bundle -> bundle.groups().get(0).credential().isReadOnly() && !isRevoked(bundle))
@@ -154,9 +154,14 @@ public final class ClientRegistry {
    * Returns the clients that were revoked at least once, whether or not they have a bundle here.
    */
   public List<ClientId> listRevokedClients() throws IOException {
+    return listClientsWithFile(REVOCATION_SUFFIX);
+  }
+
+  List<ClientId> listClientsWithFile(String suffix) throws IOException {
+    Pattern pattern = Pattern.compile(CLIENT_NAME + Pattern.quote(suffix));
     List<ClientId> clients = new ArrayList<>();
     for (Path file : FileTrees.listDirectory(directory)) {
-      Matcher matcher = REVOCATION_FILE.matcher(String.valueOf(file.getFileName()));
+      Matcher matcher = pattern.matcher(String.valueOf(file.getFileName()));
       if (matcher.matches()) {
         Role role = Role.valueOf(matcher.group(1).toUpperCase(Locale.ROOT));
         clients.add(new ClientId(role, Integer.parseInt(matcher.group(2))));

@@ -188,9 +188,8 @@ final class InventoryClients {
     provisioner.listLatestGroups(client).stream()
         .filter(group -> !previousGroups.contains(group))
         .forEach(groups::add);
-    boolean isPending = provisioner.isRevocationPending(client);
-    if (isPending || !deployment.hasCurrentBundle(client)) {
-      new PendingRevocation(List.copyOf(groups), isPending).writeFile(deployment, client);
+    if (provisioner.isRevocationPending(client) || !deployment.hasCurrentBundle(client)) {
+      PendingRevocation.recordGroups(deployment, client, List.copyOf(groups));
     } else if (registry.findBundle(client).filter(clients::awaitsFirstUse).isPresent()) {
       // Roster entries would revoke the bundle that is in service.
       new PendingRevocation(List.copyOf(groups), false).writeFile(deployment, client);

@@ -40,6 +40,9 @@ public final class Provisioner {
   /** Why each group failed. An instance serves one command, which waits for a group only once. */
   private final Map<Integer, String> failureCauses = new TreeMap<>();
 
+  /** Each group's last answer. */
+  private final Map<Integer, List<RosterEntry>> fetchedRosters = new TreeMap<>();
+
   private interface GroupCall<T> {
     CompletableFuture<T> startCall(int group, GroupClient groupClient) throws IOException;
   }
@@ -210,6 +213,7 @@ public final class Provisioner {
     } else {
       placements.checkCoverage();
     }
+    PendingRevocation.endSupersededRevocations(deployment, fetchedRosters);
   }
 
   /** Copies the rosters of {@code groups} into this directory. */
@@ -217,7 +221,10 @@ public final class Provisioner {
     callGroups(
         groups,
         (group, groupClient) -> groupClient.listRosterEntries(OPTIONS),
-        deployment::addRosterEntries);
+        (group, entries) -> {
+          deployment.addRosterEntries(group, entries);
+          fetchedRosters.put(group, entries);
+        });
   }
 
   /**
@@ -229,6 +236,7 @@ public final class Provisioner {
     deployment.writeRosters();
     sendRosters(listGroups(), List.of());
     placements.checkCoverage();
+    PendingRevocation.endSupersededRevocations(deployment, fetchedRosters);
   }
 
   /**
@@ -439,9 +447,9 @@ public final class Provisioner {
           client
               + " has no bundle to revoke; if another copy of the directory has issued one offline, `gridcast client add` supersedes it");
     }
-    new PendingRevocation(List.copyOf(listLatestGroups(client)), true)
-        .writeFile(deployment, client);
     RosterEntry revocation = new RosterEntry(client, getNextGeneration(client), false);
+    new PendingRevocation(List.copyOf(listLatestGroups(client)), true, revocation.generation())
+        .writeFile(deployment, client);
     // A group without an entry would still accept a credential that was issued offline.
     List<Integer> groups = deployment.getInventory().listPossibleGroups(client);
     sendRosters(groups, RosterMarkers.listRevocationEntries(revocation));
