@@ -10,10 +10,13 @@ import io.gridcast.cli.Installation.Run;
 import io.gridcast.cli.grid.CommandRun;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
+import io.gridcast.client.GroupClient;
 import io.gridcast.client.RevokedException;
+import io.gridcast.client.SendOptions;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.TagSet;
 import io.gridcast.host.Ports;
+import io.gridcast.protocol.RosterEntry;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.provisioning.files.FileTrees;
@@ -108,6 +111,32 @@ class BackupIT {
     new CommandRun("client " + command, "--dir", cell.toString()).expectExitCode(0);
   }
 
+  /** Its backup is the one that the administrator continues, and that is restored. */
+  private void checkReadOnlyKey(Path cell) throws Exception {
+    Path file = scratch.resolve("backup.bundle");
+    Files.copy(Path.of(gridcast.getOutput("client", "add", "--dir", cell, "--backup")), file);
+    gridcast.getOutput("backup", "--dir", file, "--out", backup);
+    assertRefused("may be forged", "restore", "--dir", cell, "--from", backup);
+    assertRefused("is for administrator-1", "restore", "--dir", file, "--from", backup);
+
+    try (ClientRuntime runtime = ClientRuntime.start()) {
+      GroupClient client = runtime.connect(ClientBundle.read(file), 1);
+      RosterEntry revocation = new RosterEntry(ClientId.ofSubstation(1), 1L << 50, false);
+      assertThatThrownBy(() -> client.updateRoster(List.of(revocation), SendOptions.DEFAULT).join())
+          .hasMessageContaining("read-only");
+    }
+
+    Path rotated = Path.of(gridcast.getOutput("client", "rotate", "--dir", cell, "--backup"));
+    assertThat(ClientBundle.read(rotated).groups())
+        .allMatch(access -> access.credential().isReadOnly());
+    gridcast.getOutput("backup", "--dir", rotated, "--out", backup);
+    assertRefused("revoked", "backup", "--dir", file, "--out", backup);
+    runClientCommand(cell, "revoke --backup");
+    assertRefused("revoked", "backup", "--dir", rotated, "--out", backup);
+    assertThat(gridcast.getOutput("client", "list", "--dir", cell))
+        .containsPattern("administrator-1 +revoked");
+  }
+
   /** Returns the digest. */
   private String writeBackup(Path cell) throws Exception {
     gridcast.getOutput("publish", "--dir", cell, "--substation", 0, "point", 10);
@@ -126,6 +155,7 @@ class BackupIT {
         Path.of("../examples/points.csv").toAbsolutePath());
     gridcast.getOutput("client", "revoke", "--dir", cell, "--substation", 0);
     assertRefused("neither a backup nor an empty", "backup", "--dir", cell, "--out", cell);
+    checkReadOnlyKey(cell);
     gridcast.getOutput("backup", "--dir", cell, "--out", backup);
     gridcast.getOutput("publish", "--dir", cell, "--substation", 1, "point", 12);
     Path bundle = cell.resolve("clients/administrator-0.bundle");

@@ -6,6 +6,7 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
+import io.gridcast.protocol.transfer.TransferOrder;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
@@ -19,7 +20,7 @@ import java.util.Objects;
  * any host.
  *
  * @param generation a revocation refuses all of the client's generations below a number
- * @param isReadOnly whether the replicas refuse its updates and multicasts; only for a console
+ * @param isReadOnly whether the replicas refuse all that changes state; not for a substation
  * @param authorityNumber which of the authority's keys has signed it; see {@link CellKeys}
  */
 public record Credential(
@@ -44,9 +45,9 @@ public record Credential(
 
   public Credential {
     Objects.checkIndex(authorityNumber, MAX_AUTHORITY_NUMBER + 1);
-    if (isReadOnly && client.role() != Role.CONSOLE) {
+    if (isReadOnly && client.role() == Role.SUBSTATION) {
       throw new IllegalArgumentException(
-          "client=" + client + " is not a console, so it cannot be read-only");
+          "client=" + client + " is a substation, so it cannot be read-only");
     }
   }
 
@@ -83,13 +84,21 @@ public record Credential(
         authorityNumber);
   }
 
-  /** A read-only console may acknowledge its own outbox, which is a part of reading it. */
-  public boolean permitsOperation(Operation.Kind kind) {
+  /** Returns whether it may change rosters and placements, and load state. */
+  public boolean canAdminister() {
+    return client.role() == Role.ADMINISTRATOR && !isReadOnly;
+  }
+
+  /** A read-only client may acknowledge its own outbox, which is a part of reading it. */
+  public boolean permitsOperation(Operation operation) {
     return !isReadOnly
-        || switch (kind) {
+        || switch (operation.kind()) {
           case QUERY, LOCATE_STREAM, READ_ROSTER, READ_CHECKSUMS, READ_SEQUENCES, ACKNOWLEDGE ->
               true;
-          case UPDATE, MULTICAST, REVOKE, PROVISION, UPDATE_ROSTER, LIST_ROSTER, TRANSFER -> false;
+          case LIST_ROSTER -> client.role() == Role.ADMINISTRATOR;
+          case TRANSFER ->
+              client.role() == Role.ADMINISTRATOR && TransferOrder.isReadOnly(operation.payload());
+          case UPDATE, MULTICAST, REVOKE, PROVISION, UPDATE_ROSTER -> false;
         };
   }
 
@@ -100,16 +109,14 @@ public record Credential(
   public static Credential readFrom(Decoder decoder) {
     int group = decoder.getInt();
     int roleByte = decoder.getByte();
-    int roleCode = roleByte & ~(MAX_AUTHORITY_NUMBER << ROLE_BITS);
-    boolean isReadOnly = roleCode == (Role.CONSOLE.ordinal() | READ_ONLY_FLAG);
-    if (!isReadOnly && roleCode >= ROLES.length) {
-      throw new MalformedDataException("roleCode=" + roleCode + " is undefined");
+    int roleCode = roleByte & ((1 << ROLE_BITS) - 1);
+    boolean isReadOnly = (roleByte & READ_ONLY_FLAG) != 0;
+    if (roleCode >= ROLES.length || (isReadOnly && ROLES[roleCode] == Role.SUBSTATION)) {
+      throw new MalformedDataException("roleByte=" + roleByte + " is undefined");
     }
     return new Credential(
         group,
-        new ClientId(
-            isReadOnly ? Role.CONSOLE : ROLES[roleCode],
-            decoder.getBoundedInt("clientIndex", Integer.MAX_VALUE)),
+        new ClientId(ROLES[roleCode], decoder.getBoundedInt("clientIndex", Integer.MAX_VALUE)),
         decoder.getCounter(),
         VerificationKey.readFrom(decoder),
         decoder.getFixedBytes(Signer.SIGNATURE_BYTES),

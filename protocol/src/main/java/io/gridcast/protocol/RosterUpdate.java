@@ -1,6 +1,5 @@
 package io.gridcast.protocol;
 
-import io.gridcast.api.Role;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
@@ -44,7 +43,7 @@ public final class RosterUpdate implements Encodable {
 
   /** Returns whether {@code request} claims to be an update. A session's sequence starts at 1. */
   public static boolean isSessionless(Request request) {
-    return request.sequence() == 0 && request.getClient().role() == Role.ADMINISTRATOR;
+    return request.sequence() == 0 && request.credential().canAdminister();
   }
 
   /** Returns the entries of a well-formed update, and none for any other request. */

@@ -7,6 +7,7 @@ import io.gridcast.provisioning.backup.BackupCoverage;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.Provisioner;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Option;
     name = "backup",
     description = {
       "Copy the groups' committed state into a private directory, while they serve.",
-      "Repeating it on the same path fetches only new files. Needs an administrator's bundle."
+      "Repeating it on the same path fetches only new files. Needs an administrator's bundle, or that of `client add --backup`."
     })
 public final class BackupCommand extends OperatorCommand {
   @Mixin private DeploymentOption directory = new DeploymentOption();
@@ -57,20 +58,30 @@ public final class BackupCommand extends OperatorCommand {
 
   /** Returns a bundle with all selected groups. It changes the directory only if that lacks one. */
   private ClientBundle fetchAdministratorBundle() throws IOException, InterruptedException {
-    ClientBundle bundle = directory.getClientBundle(Provisioner.ADMINISTRATOR);
+    Path path = directory.getDirectory();
+    boolean isReadOnly =
+        Files.isRegularFile(path)
+            && ClientBundle.read(path).getClient().equals(Provisioner.BACKUP_CLIENT);
+    ClientBundle bundle =
+        directory.getClientBundle(
+            isReadOnly ? Provisioner.BACKUP_CLIENT : Provisioner.ADMINISTRATOR);
     try {
       Optional<String> missing = findMissingGroups(bundle);
       if (missing.isEmpty()) {
         return bundle;
       }
       throw new IOException(
-          ("bundle=%s lacks %s; run `gridcast client list` in the administrator's directory, and"
-                  + " copy clients/administrator-0.bundle again. If a `group add` has failed in an"
+          ("bundle=%s lacks %s; run `gridcast client %s` in the administrator's directory, and"
+                  + " copy clients/%s.bundle again. If a `group add` has failed in an"
                   + " empty cell, first repeat it, or list the groups with --groups")
-              .formatted(directory.getDirectory(), missing.get()));
+              .formatted(
+                  path,
+                  missing.get(),
+                  isReadOnly ? "rotate --backup" : "list",
+                  bundle.getClient()));
     } catch (IOException e) {
       // A directory can repair that, and also a group that an interrupted command has not sent.
-      if (!Deployment.isDeployment(directory.getDirectory())) {
+      if (!Deployment.isDeployment(path)) {
         throw e;
       }
     }

@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
 /** Adds, rotates, revokes and lists clients. */
 @Command(
     name = "client",
-    description = "Add, rotate, revoke or list substations and consoles.",
+    description = "Add, rotate, revoke or list substations, consoles and the backup key.",
     subcommands = {
       ClientCommand.Add.class,
       ClientRotateCommand.class,
@@ -42,7 +42,7 @@ import picocli.CommandLine.Option;
 public final class ClientCommand {
   private ClientCommand() {}
 
-  /** Exactly one of the two options. */
+  /** Exactly one of the options. */
   static class ClientOption {
     @Option(names = "--substation", paramLabel = "S", description = "A substation's number.")
     private @Nullable Integer substation;
@@ -50,7 +50,13 @@ public final class ClientCommand {
     @Option(names = "--console", paramLabel = "C", description = "A console's number.")
     private int console;
 
+    @Option(names = "--backup", description = "The read-only administrator, for scheduled backups.")
+    private boolean isBackup;
+
     ClientId getClient() {
+      if (isBackup) {
+        return Provisioner.BACKUP_CLIENT;
+      }
       return substation == null ? ClientId.ofConsole(console) : ClientId.ofSubstation(substation);
     }
   }
@@ -104,6 +110,11 @@ public final class ClientCommand {
       if (clientOption.substationFile != null) {
         addSubstations(clientOption.substationFile);
         return 0;
+      }
+      if (clientOption.getClient().equals(Provisioner.BACKUP_CLIENT)
+          && (!requestedGroups.isEmpty() || requestedReadOnly != null)) {
+        throw new ConfigurationException(
+            "--backup is read-only and has all groups, so it takes no --groups or --read-only");
       }
       DirectoryLock lock = directory.lockDeployment(this::printNote);
       try (lock) {

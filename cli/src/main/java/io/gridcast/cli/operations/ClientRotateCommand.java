@@ -27,7 +27,7 @@ final class ClientRotateCommand extends OperatorCommand {
   static final class Selection {
     @ArgGroup private ClientCommand.@Nullable ClientOption client;
 
-    @Option(names = "--all", description = "Every substation and console that is not revoked.")
+    @Option(names = "--all", description = "Every client that is not revoked.")
     boolean selectsAll;
   }
 

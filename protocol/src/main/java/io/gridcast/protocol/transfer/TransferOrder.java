@@ -65,6 +65,12 @@ public record TransferOrder(
     return step == Step.RELEASE && (transferId == 0 || transferId == shard + 1L);
   }
 
+  /** Returns whether the order in {@code payload} is a step of an export, and changes no state. */
+  public static boolean isReadOnly(byte[] payload) {
+    return payload.length > 0
+        && (payload[0] == Step.EXPORT.ordinal() || payload[0] == Step.END.ordinal());
+  }
+
   public static TransferOrder readFrom(Decoder decoder) {
     Step step = decoder.getEnum(Step.values());
     return new TransferOrder(

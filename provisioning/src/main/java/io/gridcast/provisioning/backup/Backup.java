@@ -77,7 +77,9 @@ public record Backup(BackupIndex index, long stateBytes, long fetchedBytes) {
           log.accept("a group has moved; continuing with the new placement");
         }
       }
-      if (!directory.signIndex(earlier, snapshots, administrator)) {
+      if (!administrator.groups().get(0).credential().canAdminister()) {
+        log.accept("a read-only key signs no backup, so keep the digest for `restore --digest`");
+      } else if (!directory.signIndex(earlier, snapshots, administrator)) {
         log.accept(
             "warning: the other groups of backup=%s have no valid signature, so its restore needs --digest"
                 .formatted(path));

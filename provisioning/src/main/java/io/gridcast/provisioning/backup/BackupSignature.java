@@ -1,6 +1,5 @@
 package io.gridcast.provisioning.backup;
 
-import io.gridcast.api.Role;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encodable;
@@ -37,13 +36,14 @@ record BackupSignature(Credential credential, byte[] signature) implements Encod
 
   /**
    * Returns whether an administrator of the deployment of {@code administrator} has signed {@code
-   * digest}, with a key that {@code administrator} has not replaced.
+   * digest}, with a key that {@code administrator} has not replaced. A read-only key could
+   * otherwise write through a restore.
    */
   boolean verifyDigest(Digest digest, ClientBundle administrator) {
     GroupAccess own = administrator.groups().get(0);
     CellKeys keys = own.descriptor().rotatedKeys();
     Verifier verifier = new Ed25519Verifier();
-    return credential.client().role() == Role.ADMINISTRATOR
+    return credential.canAdminister()
         && credential.generation() >= own.credential().generation()
         && keys.acceptsIssuer(credential)
         // The issuer chooses the generation, and the bundle may precede the issuer's retirement.

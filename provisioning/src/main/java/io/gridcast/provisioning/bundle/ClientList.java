@@ -46,9 +46,13 @@ public final class ClientList {
                     }));
   }
 
-  /** Returns the substations and then the consoles, revoked ones included. */
+  /** Returns the substations, the consoles and the backup client, revoked ones included. */
   public List<ClientId> listClients() {
-    return entries.keySet().stream().filter(client -> client.role() != Role.ADMINISTRATOR).toList();
+    return entries.keySet().stream()
+        .filter(
+            client ->
+                client.role() != Role.ADMINISTRATOR || client.equals(Provisioner.BACKUP_CLIENT))
+        .toList();
   }
 
   /** Returns the generation of {@code client} in each group that accepts it. */
@@ -134,15 +138,15 @@ public final class ClientList {
    * @throws ConfigurationException if it has no valid bundle to replace
    */
   Collection<Integer> listRotatedGroups(ClientId client) {
-    Collection<Integer> groups =
-        client.role() == Role.ADMINISTRATOR
-            ? deployment.getInventory().getClientGroups(client)
-            : getGenerations(client).keySet();
-    if (groups.isEmpty() || new Provisioner(deployment).isRevocationPending(client)) {
+    Collection<Integer> groups = getGenerations(client).keySet();
+    if ((groups.isEmpty() && !client.equals(Provisioner.ADMINISTRATOR))
+        || new Provisioner(deployment).isRevocationPending(client)) {
       throw new ConfigurationException(
           client + " is revoked or unknown; `gridcast client add` issues a bundle");
     }
-    return groups;
+    return client.role() == Role.ADMINISTRATOR
+        ? deployment.getInventory().getClientGroups(client)
+        : groups;
   }
 
   /**

@@ -3,7 +3,6 @@ package io.gridcast.provisioning.bundle;
 import static io.gridcast.provisioning.bundle.BundleDirectories.getHostDirectory;
 
 import io.gridcast.api.ClientId;
-import io.gridcast.api.Role;
 import io.gridcast.base.Digest;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
@@ -296,12 +295,12 @@ public final class Deployment {
       bundle = clients.findBundle(client);
     }
     if (bundle.isPresent()) {
-      if (client.role() == Role.ADMINISTRATOR && !matchesPlacements(bundle.get())) {
+      if (client.equals(Provisioner.ADMINISTRATOR) && !matchesPlacements(bundle.get())) {
         return issueClientBundle(client, inventory.getClientGroups(client));
       }
       return bundle.get();
     }
-    if (!isDevelopment() && client.role() != Role.ADMINISTRATOR) {
+    if (!isDevelopment() && !client.equals(Provisioner.ADMINISTRATOR)) {
       throw new ConfigurationException(
           "directory=%s has no bundle for %s; `gridcast client add` issues one"
               .formatted(directory, client));
@@ -441,7 +440,7 @@ public final class Deployment {
     long newKeyGeneration =
         Math.max(
             clients.getMinimumGeneration(client),
-            client.role() == Role.ADMINISTRATOR ? 0 : getAuthorityGeneration());
+            client.equals(Provisioner.ADMINISTRATOR) ? 0 : getAuthorityGeneration());
     long keyGeneration =
         issuedGenerations.values().stream().min(Long::compare).orElse(newKeyGeneration);
     for (int group : groups) {

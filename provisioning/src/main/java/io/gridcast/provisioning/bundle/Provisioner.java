@@ -30,6 +30,9 @@ import java.util.function.Consumer;
 public final class Provisioner {
   public static final ClientId ADMINISTRATOR = new ClientId(Role.ADMINISTRATOR, 0);
 
+  /** It is always read-only, and has all groups. */
+  public static final ClientId BACKUP_CLIENT = new ClientId(Role.ADMINISTRATOR, 1);
+
   /** A roster update is never too late, and on a slow link the default expiry would pass. */
   private static final SendOptions OPTIONS =
       SendOptions.DEFAULT.withExpiry(SendOptions.DEFAULT.timeout());
@@ -160,6 +163,9 @@ public final class Provisioner {
 
   /** Returns the groups that {@code client} has, and those that its next bundle is owed. */
   public Set<Integer> listLatestGroups(ClientId client) throws IOException {
+    if (client.equals(BACKUP_CLIENT)) {
+      return new TreeSet<>(listGroups());
+    }
     Set<Integer> groups = new TreeSet<>(listProvisionedGroups(client));
     Optional<PendingRevocation> withdrawal =
         PendingRevocation.findPendingRevocation(deployment, client);

@@ -159,28 +159,35 @@ public final class OpenTransfers {
       transfers.removeIf(isNamed);
     } else if (order.step() != TransferOrder.Step.CHECK
         && order.step() != TransferOrder.Step.RELEASE) {
-      Transfer transfer =
-          transfers.stream()
-              .filter(isNamed)
-              .findFirst()
-              .orElseGet(() -> openTransfer(credential, order, nowNanos));
-      transfer.order = order;
-      transfer.renewedNanos = nowNanos;
+      if (transfers.stream().noneMatch(isNamed)) {
+        openTransfer(credential, order, nowNanos);
+      }
+      for (Transfer transfer : transfers.stream().filter(isNamed).toList()) {
+        transfer.order = order;
+        transfer.renewedNanos = nowNanos;
+      }
     }
     publishGrants();
   }
 
-  private Transfer openTransfer(Credential credential, TransferOrder order, long nowNanos) {
+  /** A read-only key replaces no transfer of a move or restore, and waits for a later renewal. */
+  private void openTransfer(Credential credential, TransferOrder order, long nowNanos) {
     if (transfers.size() == MAX_TRANSFERS) {
-      transfers.remove(
-          Collections.min(transfers, Comparator.comparingLong(other -> other.renewedNanos)));
+      Transfer replaced =
+          Collections.min(
+              transfers,
+              Comparator.<Transfer, Boolean>comparing(other -> other.credential.canAdminister())
+                  .thenComparingLong(other -> other.renewedNanos));
+      if (replaced.credential.canAdminister() && !credential.canAdminister()) {
+        return;
+      }
+      transfers.remove(replaced);
     }
     Transfer transfer = new Transfer(credential, order, nowNanos);
     if (order.step() == TransferOrder.Step.EXPORT || order.step() == TransferOrder.Step.FREEZE) {
       transfer.awaitedIndex = executor.getEntryIndex() - executor.getGroupOrigin().indexOffset();
     }
     transfers.add(transfer);
-    return transfer;
   }
 
   private void publishGrants() {

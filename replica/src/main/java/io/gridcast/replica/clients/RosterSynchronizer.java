@@ -1,6 +1,5 @@
 package io.gridcast.replica.clients;
 
-import io.gridcast.api.Role;
 import io.gridcast.base.Decoder;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaFrame;
@@ -66,7 +65,7 @@ final class RosterSynchronizer {
   /** Offers the host the updates that {@code signed} has applied, if any. */
   void exportUpdates(SignedRequest signed, byte[] replyFrame) {
     Request request = signed.request();
-    if (request.getClient().role() != Role.ADMINISTRATOR) {
+    if (!request.credential().canAdminister()) {
       return;
     }
     if (RosterUpdate.isSessionless(request)) {

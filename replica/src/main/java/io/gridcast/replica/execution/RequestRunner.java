@@ -28,7 +28,7 @@ public final class RequestRunner {
           "not applied: the sender's earlier calls have used up its work budget; send it again later");
 
   public static final Outcome READ_ONLY =
-      OperationRunner.createFailure("the console is read-only: it may send no update or multicast");
+      OperationRunner.createFailure("the client is read-only: it may send no update or multicast");
 
   public static final Set<Operation.Kind> OUTBOX_SCANS =
       EnumSet.of(
@@ -101,7 +101,7 @@ public final class RequestRunner {
       long startNanos = getWorkNanos();
       Operation operation = request.operations().get(outcomes.size());
       Outcome outcome =
-          request.credential().permitsOperation(operation.kind())
+          request.credential().permitsOperation(operation)
               ? runOperation(application, operation, running.origin)
               : READ_ONLY;
       isDeferred = outcome == null;

@@ -1,6 +1,5 @@
 package io.gridcast.replica.placement;
 
-import io.gridcast.api.Role;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.Credential;
@@ -45,7 +44,7 @@ public final class PlacementLinks {
     }
     links.put(link, nowNanos);
     link.setMaxFrameBytes(Placement.MAX_ENCODED_BYTES);
-    link.setReading(credential.client().role() == Role.ADMINISTRATOR);
+    link.setReading(credential.canAdminister());
     sendStatus(link);
     return true;
   }

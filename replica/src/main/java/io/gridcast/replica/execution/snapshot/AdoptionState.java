@@ -157,7 +157,7 @@ public final class AdoptionState {
       Operation.Kind kind = request.operations().get(index).kind();
       hasData =
           (kind == Operation.Kind.UPDATE || kind == Operation.Kind.MULTICAST)
-              && request.credential().permitsOperation(kind);
+              && request.credential().permitsOperation(request.operations().get(index));
       isDirty |= hasData;
     }
   }

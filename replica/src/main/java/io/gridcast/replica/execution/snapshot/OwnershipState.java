@@ -124,7 +124,7 @@ public final class OwnershipState {
    */
   public void followOrders(Request request, long nowMicros, long epochMicros) {
     if (!isTransferRequest(request)
-        || !request.credential().permitsOperation(Operation.Kind.TRANSFER)
+        || !request.credential().canAdminister()
         || RequestExpiry.hasPassed(request, nowMicros, epochMicros)) {
       return;
     }

@@ -194,7 +194,7 @@ public final class QueueApplier {
         }
         outcomes.add(runner.applyEffects(call, effects, origin));
       } else if (Call.Kind.findFor(operation) == null
-          && request.credential().permitsOperation(operation.kind())) {
+          && request.credential().permitsOperation(operation)) {
         Outcome outcome = runner.runBuiltIn(operation, origin, listener);
         outcomes.add(outcome);
         if (outcome.succeeded() && ROSTER_CHANGES.contains(operation.kind())) {
@@ -266,7 +266,7 @@ public final class QueueApplier {
     if (status != ReplicaFrame.Status.APPLIED) {
       return getRefusal(status);
     }
-    if (!request.credential().permitsOperation(request.operations().get(index).kind())) {
+    if (!request.credential().permitsOperation(request.operations().get(index))) {
       return RequestRunner.READ_ONLY;
     }
     return isThrottled(item, request.getClient(), index) ? RequestRunner.OVER_BUDGET : null;
