@@ -88,6 +88,7 @@ The [bug entries](#bugs) follow the design entries.
 - [One flush for all replicas of a host](shared-flush.md)
 - [A host refuses to start unless its syncs are durable](durable-syncs.md)
 - [`start` checks the firewall and the cell log's disk](start-checks.md)
+- [A read-only key for backups](backup-key.md)
 - [Torn blocks, failed syncs, deleted files and full disks](disk-faults.md)
 - [Leads on disks and outages](disk-and-outage-leads.md)
 
@@ -672,6 +673,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../d
 - [A version that one shard activates in a move's pause prolongs the pause](bugs/activation-prolongs-move-pause.md)
 - [A cursor that was saved at a gap could report a restore that had not happened](bugs/cursor-at-gap-reports-false-restore.md)
 - [The dashboard's history was false after a restart, and vanished in an outage](bugs/dashboard-history-is-false.md)
+- [The dashboard listed outages that it had only failed to observe](bugs/dashboard-lists-false-outages.md)
 - [Four parts of the dashboard misled](bugs/dashboard-misleads.md)
 - [A delayed attempt of a keyed command was accepted after its repetition was refused](bugs/delayed-command-follows-its-refusal.md)
 - [A slot was wiped for the silence of a replica that had ended with its host](bugs/ended-boot-wipes-slot.md)

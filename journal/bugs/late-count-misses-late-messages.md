@@ -12,7 +12,7 @@ Found by an independent tester (a model), with 25 messages/s and 4 replicas stop
 | A request that was dropped after 10 s never counted. | It counts at the drop, and not again at its reply. |
 | After a move, the dashboard hid the new shard's count until it passed the old one's. | It keeps a reading for each shard. |
 
-An exact count needs the time of submission in each request. That changes the protocol, and lets any client state a figure, so it was rejected.
+The time of submission in each request was rejected, since any client could then state a figure at any time.
 Dating all requests of the first 100 ms from the stop counted 20 for 11; only one window can have waited in the socket.
 Taking only the messages of the next 200 ms as queued counted 108 of 170 on a real cell, since `publish` sends its queue over many round trips. It is now 1 s, and three stalls counted 147, 146 and 146, for 160, 151 and 152 at the input of `publish`.
 
@@ -20,9 +20,16 @@ That second made a stall of 13 s count 255 for 249, since the queue's first mess
 A request's expiry is its first message's submission plus a lifetime, so the difference of two expiries now dates the queue's start, and shows a request that was not queued. The strict bound is back.
 That [omitted the queue of `publish`](late-count-omits-queue-of-publish.md), which is fixed too.
 
-**Open.** A message that times out in a client's queue reaches no replica, so no replica can count it, unless the protocol lets clients state a figure. With different lifetimes in one session, the count is the earlier estimate.
-Most of the queue of a client that its window of bytes holds back is unknown too.
-A replica notices its own stop by a missed deadline, which can be 1 s away, so a shorter stop of 5 or more replicas can still be missed.
+**The long stall.** With 100 messages/s and 4 wormholes stopped for 20 s, a client had 2,003 late messages, and the replicas counted 7. A message that expires in the client's queue reaches no replica, and the estimate ended with the session.
+So a client now counts the late messages of each stall of 1 s or more. It sends that number in a `LateReport` 1 s after its next result, and at most every 5 s. For each client, a replica takes the greater of its own count and the reports.
+
+| option | why not |
+| --- | --- |
+| Report only the unsent messages, and add them | The estimate for those that were sent is lost in a long stall too. |
+| Count only reports | A client that exits in the stall would count nothing, and no client sees what waits in the input of `publish`. |
+| Take any report | One client's bad link, or one false report, would raise the critical alert. A replica takes reports only for 60 s after it has counted a late message of that group itself, or was stopped, and at most 1,000,000 for a client in that time. |
+
+**It is a lower bound,** and the page and the metric's help say so. Unknown are the queue of a client that gets no further result, and a stall in which 5 or more replicas restarted. Within the 60 s, a hostile client can overstate its own part.
 
 **Tried for the drain, and failed.** A prototype dated each queued input by the rate of the 4 late requests, and counted it if its reply came 200 ms after that date. In the simulator, with a stall of 6 s:
 
@@ -37,4 +44,4 @@ It gains nearly nothing, and can count messages that were in time, since that ra
 **Why no replica can be exact.** Take two runs of `publish` with one stall. In the first, its lines arrive steadily. In the second, each line after the 16th arrives just as the window admits it.
 The client submits the same messages at the same times, so every replica has the same inputs, but only the first run's lines are late. A message that times out unsent likewise equals one that was never submitted.
 
-**Tests.** `LateCountScenarioTest` compares the count with a client's, to within 5 messages and those never sent; before, it was 0 or 4. Its case with those never sent is expected to fail. That with inputs that become late while a backlog drains passes since the [window of 12](../flow-control.md) shortened the drain; a longer drain is still undercounted. `LateMessageCounterTest`, and `GrowthTest.lateCountContinuesAfterMoveAndMoveBack`.
+**Tests.** `LateCountScenarioTest` compares the count with a client's, to within 5 messages, for stalls of up to 25 s, of replicas and of wormholes. `countIncludesMessagesThatTimedOutInTheClientsQueue` was expected to fail. `LateMessageCounterTest`, and `GrowthTest.lateCountContinuesAfterMoveAndMoveBack`.

@@ -65,8 +65,22 @@ class MonitoringIT {
             () ->
                 new ObjectMapper().readTree(fetchText(url)).at("/groups/0/slots/3/rebuilds").asInt()
                     == 1);
+        checkPausedObserversListNoOutage(installation, dev, dashboard, url);
       }
     }
+  }
+
+  /** The cell serves throughout. The hosts' own record of the pause reaches the dashboard last. */
+  private static void checkPausedObserversListNoOutage(
+      Installation installation, Installation.Run dev, Installation.Run dashboard, String url)
+      throws Exception {
+    String script = "kill -STOP $0; sleep 7; kill -CONT $0";
+    installation.runProgram("sh", "-c", script, dashboard.process().pid());
+    assertThat(fetchText(url)).doesNotContain("no recent answer", "\"kind\":\"unobserved\"");
+
+    installation.runProgram("sh", "-c", script, dev.process().pid());
+    Installation.waitUntil("the hosts' record", () -> fetchText(url).contains("were paused"));
+    assertThat(fetchText(url)).doesNotContain("were seen to follow");
   }
 
   @Test

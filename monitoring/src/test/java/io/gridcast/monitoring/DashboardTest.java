@@ -13,6 +13,7 @@ import io.gridcast.monitoring.status.StatusCollector;
 import io.gridcast.monitoring.status.StopCheck;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.wormhole.admin.LogStatus;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -147,6 +148,54 @@ class DashboardTest {
       assertThat(page)
           .contains("at least 8 (outage) in the last minute, 6,000 in the one before; peak 6,000");
     }
+  }
+
+  /** Cell 0 serves throughout. In one poll, cell 1 has no coordinator, and cell 2 no answer. */
+  @Test
+  void browserTellsOneCellsOutageFromAnotherThatWasNotObserved() throws Exception {
+    Inventory inventory = StatusFixtures.createInventory(3, 3);
+    AtomicLong nowMillis = new AtomicLong(1_000_000);
+    List<HostReport> reports = new ArrayList<>();
+    Dashboard dashboard =
+        new Dashboard(() -> StatusCollector.mergeReports(reports), nowMillis::get);
+    for (int poll = 0; poll < 3; poll++) {
+      reports.clear();
+      for (int index = 0; index < inventory.hosts().size(); index++) {
+        HostBundle host = StatusFixtures.createBundle(inventory, index, directory);
+        int cell = host.host().cell();
+        LogStatus log = StatusFixtures.createLog(poll == 1 && cell == 1 ? -1 : 0, 7);
+        reports.add(
+            poll == 1 && cell == 2
+                ? new HostReport(host, null, null, "timeout")
+                : StatusFixtures.createReport(
+                    host, poll == 2 && cell == 1 ? 2003 : 0, log, slot -> 1));
+      }
+      nowMillis.addAndGet(2000);
+      dashboard.pollStatus();
+    }
+
+    try (ReadOnlyServer server = StatusFixtures.startServer(dashboard.createResources())) {
+      String page = renderPage(ListenAddress.toUri(server.getAddress(), "/").toString());
+      assertThat(listRows(page, "events"))
+          .satisfiesExactlyInAnyOrder(
+              row -> assertThat(row).contains(" outage 2s cell 1 "),
+              row -> assertThat(row).contains(" unobserved 2s cell 2 "));
+      assertThat(page).contains("Late, at least");
+      assertThat(listRows(page, "groups"))
+          .satisfiesExactly(
+              row -> assertThat(row).startsWith("0 cell 0").endsWith(" 0"),
+              row -> assertThat(row).startsWith("1 cell 1").endsWith("! 2003"),
+              row -> assertThat(row).startsWith("2 cell 2").endsWith(" 0"));
+    }
+  }
+
+  /** Returns the text of each row in the table body with {@code id}. */
+  private static List<String> listRows(String page, String id) {
+    String body = page.split("<tbody id=\"" + id + "\">", -1)[1].split("</tbody>", -1)[0];
+    return Pattern.compile("</tr>")
+        .splitAsStream(body)
+        .map(row -> row.replaceAll("\\s*(<[^>]*>)+", " ").strip())
+        .toList();
   }
 
   @Test

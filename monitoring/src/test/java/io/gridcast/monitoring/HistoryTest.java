@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -207,6 +208,38 @@ class HistoryTest {
     recordHistories(createHostMonitors(), 34_000);
 
     assertThat(listOutageDurations()).containsExactly(30_000L);
+  }
+
+  @Test
+  void listsPauseOfAllLaunchersAsUnobserved() throws IOException {
+    reportCounters(0, 0, 0, 0, 0, 0, 0);
+    List<HostMonitor> monitors = createHostMonitors();
+    recordHistories(monitors, 2000);
+    recordHistories(monitors, 14_000);
+
+    assertThat(getOverview().get("events").findValuesAsText("kind")).containsExactly("unobserved");
+  }
+
+  @Test
+  void listsNothingOfAFirstStartButALaterOutage() throws IOException {
+    List<HostMonitor> monitors = createHostMonitors();
+    for (int memberCount : new int[] {0, 0, 2, 5, 7}) {
+      Arrays.setAll(incarnations, slot -> slot < memberCount ? 1 : 0);
+      reportCounters(0, 0, 0, 0, 0, 0, 0);
+      for (int slot = 0; slot < 7 && nowMillis == 1_000_000; slot++) {
+        reports.set(slot, new HostReport(createBundle(slot), 1L, null, "refused"));
+      }
+      recordHistories(monitors, nowMillis);
+      dashboard.pollStatus();
+      nowMillis += 2000;
+    }
+    assertThat(getOverview().get("events")).isEmpty();
+
+    reports.replaceAll(report -> createReportWithoutCoordinator(report.bundle().getSlot(), 7));
+    recordHistories(monitors, nowMillis);
+    reportCounters(0, 0, 0, 0, 0, 0, 0);
+    recordHistories(monitors, nowMillis + 2000);
+    assertThat(listOutageDurations()).containsExactly(2000L);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupAssignment;
 import io.gridcast.protocol.Operation;
@@ -74,6 +75,7 @@ class ReadOnlyAdministratorTest {
     Request request =
         new Request(
             credential, sequence, sequence, Transaction.NO_EXPIRY, 0, false, List.of(operation));
-    return List.of(SignedRequest.attachSignature(request, SIGNATURE));
+    byte[] body = request.encode();
+    return List.of(new SignedRequest(request, body, Digest.compute(body), SIGNATURE));
   }
 }
