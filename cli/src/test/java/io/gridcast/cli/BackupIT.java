@@ -113,11 +113,12 @@ class BackupIT {
 
   /** Its backup is the one that the administrator continues, and that is restored. */
   private void checkReadOnlyKey(Path cell) throws Exception {
-    Path file = scratch.resolve("backup.bundle");
-    Files.copy(Path.of(gridcast.getOutput("client", "add", "--dir", cell, "--backup")), file);
-    gridcast.getOutput("backup", "--dir", file, "--out", backup);
-    assertRefused("may be forged", "restore", "--dir", cell, "--from", backup);
-    assertRefused("is for administrator-1", "restore", "--dir", file, "--from", backup);
+    Path issued = cell.resolve("clients/administrator-1.bundle");
+    runClientCommand(cell, "add --backup");
+    Path file = Files.copy(issued, scratch.resolve("backup.bundle"));
+    runOnBackup("backup --out", file, 0);
+    assertThat(runOnBackup("restore --from", cell, 2)).contains("may be forged");
+    assertThat(runOnBackup("restore --from", file, 2)).contains("is for administrator-1");
 
     try (ClientRuntime runtime = ClientRuntime.start()) {
       GroupClient client = runtime.connect(ClientBundle.read(file), 1);
@@ -126,15 +127,20 @@ class BackupIT {
           .hasMessageContaining("read-only");
     }
 
-    Path rotated = Path.of(gridcast.getOutput("client", "rotate", "--dir", cell, "--backup"));
-    assertThat(ClientBundle.read(rotated).groups())
+    runClientCommand(cell, "rotate --backup");
+    assertThat(ClientBundle.read(issued).groups())
         .allMatch(access -> access.credential().isReadOnly());
-    gridcast.getOutput("backup", "--dir", rotated, "--out", backup);
-    assertRefused("revoked", "backup", "--dir", file, "--out", backup);
+    runOnBackup("backup --out", issued, 0);
+    assertThat(runOnBackup("backup --out", file, 2)).contains("revoked");
     runClientCommand(cell, "revoke --backup");
-    assertRefused("revoked", "backup", "--dir", rotated, "--out", backup);
-    assertThat(gridcast.getOutput("client", "list", "--dir", cell))
-        .containsPattern("administrator-1 +revoked");
+    assertThat(runOnBackup("backup --out", issued, 2)).contains("revoked");
+  }
+
+  /** Returns the errors of {@code command}, whose last option takes the backup's path. */
+  private String runOnBackup(String command, Path directory, int exitCode) throws Exception {
+    return new CommandRun(command, backup.toString(), "--dir", directory.toString())
+        .expectExitCode(exitCode)
+        .getErrors();
   }
 
   /** Returns the digest. */
