@@ -8,6 +8,8 @@ Found by an independent tester (a model). Fixed.
 | The dashboard was stopped | an outage of 1 s | Its samples had aged, and no answer counted as an outage. | After a pause it waits for new answers. A cell without any answer is `unobserved`, and the hosts' records show afterwards whether it served. |
 | A clean first start | 13 failures | A slot that has never run is not active. | An incident that only waited for the first start of its cell, shard or slot is dropped at its end. |
 
+**What failed.** Judging by the status alone passed its test, and listed 8 events on a real cell: a first incarnation is down until it joins, as after a crash. So each observer remembers what has served.
+
 **Considered.** Recording nothing before the first start. A host that never comes would then have no entry, and its alarm no duration.
 
 **Cost.** If all hosts are frozen, the outage is listed as `unobserved`.

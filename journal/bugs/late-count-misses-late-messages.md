@@ -22,6 +22,7 @@ That [omitted the queue of `publish`](late-count-omits-queue-of-publish.md), whi
 
 **The long stall.** With 100 messages/s and 4 wormholes stopped for 20 s, a client had 2,003 late messages, and the replicas counted 7. A message that expires in the client's queue reaches no replica, and the estimate ended with the session.
 So a client now counts the late messages of each stall of 1 s or more. It sends that number in a `LateReport` 1 s after its next result, and at most every 5 s. For each client, a replica takes the greater of its own count and the reports.
+In that scenario on a `dev` cell, the client then had 1,996 late messages, and the dashboard and all 7 hosts' metrics showed 1,996.
 
 | option | why not |
 | --- | --- |

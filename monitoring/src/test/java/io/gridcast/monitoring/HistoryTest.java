@@ -220,11 +220,12 @@ class HistoryTest {
     assertThat(getOverview().get("events").findValuesAsText("kind")).containsExactly("unobserved");
   }
 
+  /** The first incarnations are down, as -1, until they join. */
   @Test
   void listsNothingOfAFirstStartButALaterOutage() throws IOException {
     List<HostMonitor> monitors = createHostMonitors();
     for (int memberCount : new int[] {0, 0, 2, 5, 7}) {
-      Arrays.setAll(incarnations, slot -> slot < memberCount ? 1 : 0);
+      Arrays.setAll(incarnations, slot -> slot < memberCount ? 1 : -1);
       reportCounters(0, 0, 0, 0, 0, 0, 0);
       for (int slot = 0; slot < 7 && nowMillis == 1_000_000; slot++) {
         reports.set(slot, new HostReport(createBundle(slot), 1L, null, "refused"));
@@ -240,6 +241,18 @@ class HistoryTest {
     reportCounters(0, 0, 0, 0, 0, 0, 0);
     recordHistories(monitors, nowMillis + 2000);
     assertThat(listOutageDurations()).containsExactly(2000L);
+  }
+
+  @Test
+  void listsFailureOfAFirstIncarnationThatWasAMember() throws IOException {
+    for (long incarnation : new long[] {1, -1, 2}) {
+      incarnations[6] = incarnation;
+      reportCounters(0, 0, 0, 0, 0, 0, 0);
+      dashboard.pollStatus();
+      nowMillis += 2000;
+    }
+
+    assertThat(getOverview().get("events").findValuesAsText("kind")).containsExactly("failure");
   }
 
   @Test

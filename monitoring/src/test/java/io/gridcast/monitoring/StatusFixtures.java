@@ -187,6 +187,7 @@ final class StatusFixtures {
         ListenAddress.parseAddress("127.0.0.1", 0), List.of("ops.example"), resources);
   }
 
+  /** A negative incarnation stands for one that is down. */
   private static ShardStatus createGroup(
       int group, long counterValue, IntToLongFunction incarnations, int localSlot) {
     List<ShardStatus.Slot> slots = new ArrayList<>();
@@ -196,8 +197,8 @@ final class StatusFixtures {
       slots.add(
           new ShardStatus.Slot(
               slot,
-              incarnations.applyAsLong(slot) == 0 ? Member.State.DOWN : runningState,
-              incarnations.applyAsLong(slot),
+              incarnations.applyAsLong(slot) <= 0 ? Member.State.DOWN : runningState,
+              Math.abs(incarnations.applyAsLong(slot)),
               (group + slot) % 7 * 180_000L,
               0,
               rebuilding ? RebuildKind.PLANNED : RebuildKind.NONE,

@@ -85,11 +85,11 @@ public final class IncidentLog {
         }
       }
     }
-    firstStart.recordStatus(status);
+    status.cells().forEach(firstStart::recordCell);
     reasons.forEach(
         (key, reason) -> {
           boolean isNew = active.putIfAbsent(key, new Incident(key, reason, nowMillis, 0)) == null;
-          if (!firstStart.isAwaited(key, status)) {
+          if (!firstStart.isAwaited(key)) {
             provisionalKeys.remove(key);
           } else if (isNew) {
             provisionalKeys.add(key);
