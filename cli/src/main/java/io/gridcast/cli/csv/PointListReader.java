@@ -9,7 +9,6 @@ import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.Pulse;
 import io.gridcast.grid.message.Scaling;
 import io.gridcast.grid.message.SwitchState;
-import io.gridcast.json.SelectionParser;
 import io.gridcast.json.Values;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -75,12 +74,13 @@ public final class PointListReader {
       notices.accept(
           "ignoring columns=" + table.listUnknownHeadings() + "; --column HEADING=COLUMN maps one");
     }
-    List<CsvTable<PointColumn>.Row> rows = selectRows(file, table, substation, notices);
+
     CsvNumbers numbers =
         new CsvNumbers(
             decimalSeparator,
             table.getSeparator(),
             table.getRows().stream().flatMap(PointListReader::listNumbers));
+    List<CsvTable<PointColumn>.Row> rows = selectRows(file, table, substation, numbers, notices);
     List<PointDefinition> definitions = new ArrayList<>();
     List<CsvTable<PointColumn>.Row> sourceRows = new ArrayList<>();
     for (CsvTable<PointColumn>.Row row : rows) {
@@ -98,7 +98,11 @@ public final class PointListReader {
   }
 
   private List<CsvTable<PointColumn>.Row> selectRows(
-      Path file, CsvTable<PointColumn> table, int substation, Consumer<String> notices) {
+      Path file,
+      CsvTable<PointColumn> table,
+      int substation,
+      CsvNumbers numbers,
+      Consumer<String> notices) {
     List<CsvTable<PointColumn>.Row> rows = new ArrayList<>();
     List<Integer> skippedNumbers = new ArrayList<>();
     for (CsvTable<PointColumn>.Row row : table.getRows()) {
@@ -117,14 +121,15 @@ public final class PointListReader {
     }
     if (table.hasColumn(PointColumn.SUBSTATION)) {
       boolean isNumbered =
-          rows.stream().anyMatch(row -> row.getText(PointColumn.SUBSTATION).matches("[0-9]+"));
+          rows.stream()
+              .anyMatch(row -> row.getText(PointColumn.SUBSTATION).matches("[0-9][0-9.,eE+]*"));
       if (isNumbered) {
-        rows.removeIf(row -> parseIndex(row, PointColumn.SUBSTATION) != substation);
+        rows.removeIf(row -> parseIndex(row, PointColumn.SUBSTATION, numbers) != substation);
       } else {
         requireEqualCells(rows, PointColumn.SUBSTATION, "give each its number");
       }
     }
-    selectCommonAddresses(file, table, rows, notices);
+    selectCommonAddresses(file, table, rows, numbers, notices);
     if (rows.isEmpty() || rows.size() > PointList.MAX_POINT_COUNT) {
       throw new IllegalArgumentException(
           file
@@ -142,6 +147,7 @@ public final class PointListReader {
       Path file,
       CsvTable<PointColumn> table,
       List<CsvTable<PointColumn>.Row> rows,
+      CsvNumbers numbers,
       Consumer<String> notices) {
     PointColumn column = PointColumn.COMMON_ADDRESS;
     CommonAddresses selected = commonAddresses;
@@ -152,7 +158,7 @@ public final class PointListReader {
           "select one with --common-address, or give the others an offset for their IOAs, as in --common-address 12,13+100000");
     } else if (table.hasColumn(column)) {
       int rowCount = rows.size();
-      rows.removeIf(row -> !selected.hasAddress(parseIndex(row, column)));
+      rows.removeIf(row -> !selected.hasAddress(parseIndex(row, column, numbers)));
       if (rows.size() < rowCount) {
         notices.accept(
             "skipping "
@@ -167,9 +173,9 @@ public final class PointListReader {
     }
   }
 
-  private static int parseIndex(CsvTable<PointColumn>.Row row, PointColumn column) {
-    return row.parseCell(
-        column, text -> SelectionParser.parseIndex(column.listHeadings().get(0), text));
+  private static int parseIndex(
+      CsvTable<PointColumn>.Row row, PointColumn column, CsvNumbers numbers) {
+    return row.parseCell(column, text -> numbers.parseInteger(text, Integer.MAX_VALUE));
   }
 
   private static void requireEqualCells(
@@ -217,7 +223,7 @@ public final class PointListReader {
 
   /** Returns the row's point, and its command if the row names one. */
   private List<PointDefinition> parseRow(CsvTable<PointColumn>.Row row, CsvNumbers numbers) {
-    int address = addOffset(row, parseAddress(row, numbers));
+    int address = addOffset(row, parseAddress(row, numbers), numbers);
     String name = row.parseCell(PointColumn.NAME, PointCells::parseName);
     boolean hasDescription = !row.getText(PointColumn.DESCRIPTION).isEmpty();
     String description =
@@ -323,16 +329,18 @@ public final class PointListReader {
       CsvTable<PointColumn>.Row row, PointColumn column, CsvNumbers numbers) {
     return PointCells.isAbsent(row.getText(column))
         ? null
-        : addOffset(row, row.parseCell(column, text -> numbers.parseInteger(text, MAX_ADDRESS)));
+        : addOffset(
+            row, row.parseCell(column, text -> numbers.parseInteger(text, MAX_ADDRESS)), numbers);
   }
 
   /** Returns the number of the point at {@code address} of the row's common address. */
-  private int addOffset(CsvTable<PointColumn>.Row row, int address) {
+  private int addOffset(CsvTable<PointColumn>.Row row, int address, CsvNumbers numbers) {
     if (commonAddresses == null || row.getText(PointColumn.COMMON_ADDRESS).isEmpty()) {
       return address;
     }
     Integer number =
-        commonAddresses.findPointNumber(parseIndex(row, PointColumn.COMMON_ADDRESS), address);
+        commonAddresses.findPointNumber(
+            parseIndex(row, PointColumn.COMMON_ADDRESS, numbers), address);
     if (number == null) {
       throw row.createError(
           "IOA="

@@ -127,6 +127,13 @@ class PointListReaderTest {
   }
 
   @Test
+  void selectsASubstationWhoseNumberHasAFractionOrAnExponent() throws IOException {
+    assertThat(readText("Substation,IOA,Name,Type\n12.0,1,A,1\n1.2E+01,2,B,1\n13.0,3,C,1\n"))
+        .map(PointDefinition::name)
+        .containsExactly("A", "B");
+  }
+
+  @Test
   void refusesAnUnclosedQuotationMark() {
     for (String rows :
         List.of(
