@@ -80,6 +80,37 @@ class BenchIT {
   }
 
   @Test
+  void checksLabelledHistoryBesideTwoHostileMembersAndARebuild() throws Exception {
+    Files.writeString(
+        workloadFile,
+        """
+        duration_s = 8
+        warmup_s = 0
+        groups = 1
+        substations = 3
+        consoles = 1
+        rate_per_s = 40
+        command_fraction = 0.2
+        alarm_fraction = 0.2
+        point_lists = true
+        rebuild_interval_s = 0
+        fault = [
+          {kind = "lie", at_s = 0, replicas = [0, 1]},
+          {kind = "corrupt_state", at_s = 0, replicas = [0, 1]},
+          {kind = "rebuild", at_s = 1, replicas = [2]},
+        ]
+        expect = {max_late = -1, max_late_commands = -1}
+        """);
+
+    Installation.Outcome outcome = startBench().waitForExit();
+
+    assertThat(outcome.exitCode()).as(outcome.toString()).isZero();
+    JsonNode report = new ObjectMapper().readTree(outputDirectory.resolve("report.json").toFile());
+    assertThat(report.at("/faults/0/took_effect").asBoolean()).isTrue();
+    assertThat(report.at("/checked/group_events").asLong()).isPositive();
+  }
+
+  @Test
   void leavesNoProcessAndNoStateWhenTerminated() throws Exception {
     try (Installation.Run run = startBench()) {
       Installation.waitUntil(

@@ -12,7 +12,6 @@ import io.gridcast.client.GroupClient;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.SendOptions;
 import io.gridcast.grid.client.GridClient;
-import io.gridcast.grid.extension.ExtensionManifest;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
@@ -30,11 +29,9 @@ import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.worker.instrument.Jars;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
@@ -153,17 +150,9 @@ class FaultyExtensionIT {
   }
 
   static Path writeJar(Path directory, String substations) throws IOException {
-    String className = FaultyExtension.class.getName();
-    String classFile = className.replace('.', '/') + ".class";
-    String manifest =
-        "name=faulty\nsubstations=" + substations + "\nwatch=*\nvalidate=*\nclass=" + className;
-    Path jar = directory.resolve("faulty.jar");
-    try (InputStream input = FaultyExtension.class.getResourceAsStream("/" + classFile)) {
-      Jars.writeEntries(
-          Map.of(
-              classFile, input.readAllBytes(), ExtensionManifest.ENTRY, manifest.getBytes(UTF_8)),
-          jar);
-    }
-    return jar;
+    return ExtensionJars.writeJar(
+        directory.resolve("faulty.jar"),
+        FaultyExtension.class,
+        "name=faulty\nsubstations=" + substations + "\nwatch=*\nvalidate=*");
   }
 }

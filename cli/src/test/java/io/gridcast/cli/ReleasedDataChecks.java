@@ -78,7 +78,26 @@ abstract class ReleasedDataChecks {
       assertPrints("points-1", "read --dir grid --substation 1 --json");
       assertEventIdContinues();
       assertSpoolOpens();
+      assertListAdoptsValuesAndTags();
     }
+  }
+
+  /** The release has stored point 5 as 5.5, the point "last" as 21, and a tag on 2005. */
+  private void assertListAdoptsValuesAndTags() throws Exception {
+    String rows =
+        "IOA,Name,Type,Scale,High,Feedback IOA\n5,U,13,10,50,\n600,last,13,2,,\n501,Q0,3,,,\n";
+    String importList = "point import --dir grid --substation 0 points.csv";
+    Files.writeString(scratch.resolve("points.csv"), rows);
+    assertRefused("point=2005 is tagged", importList);
+    Files.writeString(scratch.resolve("points.csv"), rows + "2005,Q0.CMD,46,,,501\n");
+    getLines(importList);
+
+    assertThat(getLines("read --dir grid --substation 0 --json"))
+        .anyMatch(line -> line.matches(".*\"point\":5,\"value\":55,.*\"name\":\"U\".*"))
+        .anyMatch(line -> line.matches(".*\"point\":600,\"value\":42,.*\"name\":\"last\".*"));
+    assertThat(getLines("alarm list --dir grid --substation 0"))
+        .anyMatch(line -> line.endsWith("active,unacknowledged,high\tU"));
+    assertRefused("tagged: work on the line", "command --dir grid --substation 0 Q0.CMD on");
   }
 
   /** The id is from before the release's last entries, one of which is the point "last". */

@@ -56,6 +56,7 @@ class SeparateWormholeIT {
   @TempDir Path scratch;
   private Installation gridcast;
   private Path fleet;
+  private Path extension;
   private int basePort;
 
   @AfterEach
@@ -71,6 +72,7 @@ class SeparateWormholeIT {
     assumeTrue(isolation.getMissingGuards().size() == 1, "lacks " + isolation.getMissingGuards());
     gridcast = Installation.unpackHostArchive(scratch);
     fleet = scratch.resolve("fleet");
+    extension = RedundantGateways.writeExtension(scratch);
     basePort = Ports.findFreeRange(Inventory.getLocalPortCount(1));
     createBundles(CONVERTED_HOST);
     installHost(CONVERTED_HOST);
@@ -83,12 +85,15 @@ class SeparateWormholeIT {
           .contains("Root is trusted on each host without a wormhole_address: host-6.");
     }
     ClientBundle client = ClientBundle.read(fleet.resolve("clients/substation-0.bundle"));
-    try (KeyRotationIT.Load load = new KeyRotationIT.Load(runtime.connect(client, 0))) {
+    try (KeyRotationIT.Load load = new KeyRotationIT.Load(runtime.connect(client, 0));
+        RedundantGateways gateways = new RedundantGateways(gridcast, fleet)) {
       convertHost();
       rotateWormholeKey(CONVERTED_HOST);
       checkOrdersNeedTheWormhole();
       checkMaintenance();
-      reinstallHost(2);
+      gateways.startGateways();
+      reinstallHost(2, gateways);
+      gateways.checkLockout();
       rollOutImage();
     }
     checkSecondFormatErasesNothing();
@@ -195,8 +200,8 @@ class SeparateWormholeIT {
         () -> getShard().applications().stream().anyMatch(version -> !version.equals(oldVersion)));
   }
 
-  /** The first run of the fence command fails. */
-  private void reinstallHost(int host) throws Exception {
+  /** The first run of the fence command fails, and a gateway is killed before the installation. */
+  private void reinstallHost(int host, RedundantGateways gateways) throws Exception {
     Path plantedFile = Files.createFile(getHost(host).resolve("state/planted"));
     ProcessHandle launcher = runs.get(getHost(host)).process().toHandle();
     Path pidFile = scratch.resolve("host-" + host + ".pid");
@@ -222,6 +227,7 @@ class SeparateWormholeIT {
         () -> Files.readString(errorFile).contains("reimagePhase=UNFENCING"));
     assertThat(launcher.isAlive()).isFalse();
     assertThat(plantedFile).doesNotExist();
+    gateways.takeOver();
     gridcast.getOutput("host", "unfence", "--dir", getWormhole(host));
     installHost(host);
     startMachine(getHost(host)).waitUntilReady();
@@ -279,10 +285,10 @@ class SeparateWormholeIT {
             List.of(Waiver.values()),
             new ReimageSpec(List.of("sh", "-c", FENCE_SCRIPT, scratch + "/{host}"), 0));
     Inventory inventory =
-        new Inventory(1, 1, 0, 1, 1, local.recovery().withInterval(0), isolation, hosts);
+        new Inventory(1, 2, 1, 1, 1, local.recovery().withInterval(0), isolation, hosts);
     Path file =
         Files.writeString(scratch.resolve("inventory.toml"), InventoryFile.format(inventory));
-    gridcast.getOutput("init", file, "--dir", fleet);
+    gridcast.getOutput("init", file, "--dir", fleet, "--application", extension);
   }
 
   private void installHost(int host) throws IOException {
