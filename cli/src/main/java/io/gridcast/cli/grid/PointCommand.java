@@ -68,8 +68,10 @@ public final class PointCommand {
         CompletableFuture<PointListClient.Snapshot> reading = lists.readPointList(substation);
         PointList next = awaitList(parsing);
         PointList previous = connection.awaitResult(reading).list();
+        CompletableFuture<PointListUpdate.Receipt> importing =
+            isDryRun ? null : lists.importPointList(substation, next, operatorName);
         PointListDifference difference = new PointListDifference(previous, next);
-        if (isDryRun) {
+        if (importing == null) {
           difference.streamLines().forEach(getOutput()::println);
           checkTags(connection, substation, previous, next);
           getOutput()
@@ -80,8 +82,7 @@ public final class PointCommand {
                       + difference);
           return 0;
         }
-        PointListUpdate.Receipt receipt =
-            connection.awaitResult(lists.importPointList(substation, next, operatorName));
+        PointListUpdate.Receipt receipt = connection.awaitResult(importing);
         difference.streamLines().limit(MAX_PRINTED_CHANGE_COUNT).forEach(getOutput()::println);
         getOutput()
             .println(

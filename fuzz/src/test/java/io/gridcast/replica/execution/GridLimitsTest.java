@@ -50,6 +50,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs the grid application under the executor's real quotas, prices and roster. */
 class GridLimitsTest {
   private static final ClientId SUBSTATION = ClientId.ofSubstation(3);
+  private static final ClientId ADMINISTRATOR = new ClientId(Role.ADMINISTRATOR, 0);
   private static final long LEASE_ID = 5;
 
   private final ExecutorFixture fixture = new ExecutorFixture();
@@ -214,23 +215,27 @@ class GridLimitsTest {
   }
 
   private PointListUpdate.Receipt importList(List<PointDefinition> definitions) {
-    ClientId administrator = new ClientId(Role.ADMINISTRATOR, 0);
-    applyUpdate(administrator, new PointListUpdate.Begin(3, 1));
+
+    sweepList(applyUpdate(ADMINISTRATOR, new PointListUpdate.Begin(3, 1)));
     for (int index = 0; index < definitions.size(); index += 128) {
       applyUpdate(
-          administrator,
+          ADMINISTRATOR,
           new PointListUpdate.Stage(
               3, 1, index, definitions.subList(index, Math.min(definitions.size(), index + 128))));
     }
     PointListUpdate.Receipt receipt;
     do {
       receipt =
-          applyUpdate(administrator, new PointListUpdate.Activate(3, 1, definitions.size(), ""));
+          applyUpdate(ADMINISTRATOR, new PointListUpdate.Activate(3, 1, definitions.size(), ""));
     } while (receipt.isImporting());
-    while (receipt.needsSweep()) {
-      receipt = applyUpdate(administrator, new PointListUpdate.Sweep(3));
-    }
+    sweepList(receipt);
     return receipt;
+  }
+
+  private void sweepList(PointListUpdate.Receipt receipt) {
+    for (boolean needsSweep = receipt.needsSweep(); needsSweep; ) {
+      needsSweep = applyUpdate(ADMINISTRATOR, new PointListUpdate.Sweep(3)).needsSweep();
+    }
   }
 
   private void expireLease() {

@@ -49,6 +49,8 @@ public final class GridStateMachine implements StateMachine {
   public void applyTimer(DueTimer timer, Transaction transaction) {
     if (ExtensionInbox.ownsTimer(timer)) {
       ExtensionInbox.postponeTimers(timer, transaction);
+    } else if (PointListDeletion.ownsTimer(timer)) {
+      PointListDeletion.applyTimer(timer, transaction);
     } else {
       LeaseTimers.applyTimer(timer, transaction);
     }

@@ -77,16 +77,32 @@ final class ListedPoints {
 
   /** Returns whether {@code row} is at an address that its published name has lost. */
   boolean isOutdated(PointRow row) {
-    if (!isUnswept() || row.publishedName().isEmpty()) {
+    if (!isUnswept() || row.getPublishedName().isEmpty()) {
       return false;
     }
     PointDefinition definition = findDefinition(row.state().point());
-    return definition == null || !definition.name().equals(row.publishedName());
+    return definition == null || !definition.name().equals(row.getPublishedName());
   }
 
   /** Returns the definition that labels {@code row}. An outdated row keeps its former one. */
   @Nullable PointDefinition findLabel(PointRow row) {
-    return (isOutdated(row) ? getPredecessor() : this).findDefinition(row.state().point());
+    DefinitionCopy copy = row.copy();
+    return copy != null && (copy.generation() == generation || isOutdated(row))
+        ? copy.decodeDefinition()
+        : findDefinition(row.state().point());
+  }
+
+  /**
+   * Returns the definition for a value at {@code point}, which is {@code row}'s copy if that is
+   * current.
+   */
+  @Nullable DefinitionCopy copyDefinition(PointId point, @Nullable PointRow row) {
+    DefinitionCopy stored = row == null ? null : row.copy();
+    if (stored != null && stored.generation() == generation) {
+      return stored;
+    }
+    PointDefinition definition = findDefinition(point);
+    return definition == null ? null : DefinitionCopy.create(generation, definition);
   }
 
   /** The same for the alarm entry of {@code point}. */

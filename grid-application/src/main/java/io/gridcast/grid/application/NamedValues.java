@@ -39,7 +39,8 @@ final class NamedValues {
     boolean isTargetValid = present != null && !list.isOutdated(present);
     PointId former = list.getPredecessor().resolvePoint(name);
     PointRow unmoved = PointRow.readRow(state, substation, former);
-    if (unmoved == null || (former.hasNumber() && !unmoved.publishedName().equals(name.name()))) {
+    if (unmoved == null
+        || (former.hasNumber() && !unmoved.getPublishedName().equals(name.name()))) {
       former = name;
       unmoved = PointRow.readRow(state, substation, name);
     }
@@ -70,11 +71,11 @@ final class NamedValues {
     }
     PointId point = row.state().point();
     if (list.isOutdated(row)) {
-      PointId name = new PointId(-1, row.publishedName());
+      PointId name = new PointId(-1, row.getPublishedName());
       if (list.findDefinition(list.resolvePoint(name)) == null) {
         alarms.checkStoredState(null, row.state(), row.getOrder());
       }
-      moveRow(row, name, "");
+      moveRow(row, name);
       return true;
     }
     PointDefinition definition =
@@ -82,7 +83,7 @@ final class NamedValues {
     if (definition == null) {
       return false;
     }
-    PointRow moved = moveRow(row, definition.getPoint(), point.name());
+    PointRow moved = moveRow(row, definition.getPoint());
     alarms.checkStoredState(definition, moved.state(), moved.getOrder());
     return true;
   }
@@ -100,7 +101,7 @@ final class NamedValues {
   }
 
   /** Returns the row at {@code target}, which keeps a newer value. */
-  private PointRow moveRow(PointRow row, PointId target, String publishedName) {
+  private PointRow moveRow(PointRow row, PointId target) {
     moveCount++;
     PointState state = row.state();
     transaction.delete(Table.POINTS.createKey(substation, state.point()));
@@ -119,7 +120,9 @@ final class NamedValues {
             state.timestampMicros(),
             Math.max(state.version(), present == null ? 0 : present.state().version() + 1),
             state.type());
-    PointRow next = PointRow.createPublished(moved, present, publishedName);
+    DefinitionCopy copy = list.copyDefinition(target, null);
+    PointRow next =
+        PointRow.createPublished(moved, present, copy == null ? null : copy.withFlags(true, false));
     transaction.put(Table.POINTS.createKey(substation, target), next.encode());
     return next;
   }

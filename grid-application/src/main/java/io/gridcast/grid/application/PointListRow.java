@@ -74,8 +74,14 @@ final class PointListRow implements Encodable {
     return active == null ? 0 : active.pointCount;
   }
 
+  /** The sweep of the values still reads the replaced list. */
+  boolean isDeleting() {
+    return !hasUncheckedValues && deletionAddress != NOT_DELETING;
+  }
+
+  /** Only an import waits for a deletion, since it needs the spare generation. */
   boolean needsSweep() {
-    return hasUncheckedValues || deletionAddress != NOT_DELETING;
+    return hasUncheckedValues || (importId != 0 && isDeleting());
   }
 
   @Override

@@ -30,7 +30,7 @@ import java.util.TreeMap;
 
 /** Applies the steps of a point list's import, and answers the reads of a list. */
 final class PointLists {
-  private static final int DELETED_ROWS_PER_SWEEP = 1024;
+
   private static final int MOVED_ROWS_PER_SWEEP = 128;
   private static final int REVISIONS_PER_PAGE = 128;
 
@@ -116,7 +116,7 @@ final class PointLists {
     }
   }
 
-  private static PointDefinition decodeDefinition(Map.Entry<byte[], byte[]> row) {
+  static PointDefinition decodeDefinition(Map.Entry<byte[], byte[]> row) {
     return GridFormat.decode(row.getValue(), ListedPoint::readFrom).definition();
   }
 
@@ -134,8 +134,10 @@ final class PointLists {
       activateList(activate, hooks);
     } else if (header.hasUncheckedValues) {
       checkValues();
-    } else if (header.spare != null && header.deletionAddress != PointListRow.NOT_DELETING) {
-      deleteRows(header.spare);
+      PointListDeletion.scheduleDeletion(
+          substation, header, message.timestampMicros(), transaction);
+    } else {
+      PointListDeletion.deleteRows(substation, header, transaction);
     }
     transaction.setStreamPayload(createStatus(update).encode());
     header.hasUnreportedMove = false;
@@ -292,26 +294,5 @@ final class PointLists {
       header.hasUncheckedValues = false;
       header.lastCheckedPoint = null;
     }
-  }
-
-  private void deleteRows(PointListRow.Generation generation) {
-    ListedPoints list = new ListedPoints(transaction, substation, generation);
-    List<Map.Entry<byte[], byte[]>> rows =
-        new ArrayList<>(list.scanDefinitions(header.deletionAddress, DELETED_ROWS_PER_SWEEP));
-    if (rows.size() == DELETED_ROWS_PER_SWEEP) {
-      header.deletionAddress = decodeDefinition(rows.get(rows.size() - 1)).address();
-    } else {
-      int bucketCount = ListedPoints.NAME_BUCKET_COUNT;
-      rows.addAll(
-          transaction.scan(list.createNameKey(0), list.createNameKey(bucketCount), bucketCount));
-      header.spare = null;
-      header.deletionAddress = PointListRow.NOT_DELETING;
-    }
-    int byteCount = 0;
-    for (Map.Entry<byte[], byte[]> row : rows) {
-      transaction.delete(row.getKey());
-      byteCount += row.getKey().length + row.getValue().length;
-    }
-    transaction.creditUsage(generation.writer(), byteCount);
   }
 }

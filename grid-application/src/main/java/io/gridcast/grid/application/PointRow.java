@@ -10,19 +10,18 @@ import io.gridcast.grid.message.Quality;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stored point. One with neither readings nor a published name encodes as its {@code state}
- * alone.
+ * A stored point. One with neither readings nor a copy encodes as its {@code state} alone.
  *
  * @param state has the publisher's own quality; {@link #getState} adds the group's
  * @param isTypeConfirmed see {@link PointMapper}; it concerns the newest connection
- * @param publishedName the listed name by which a value at an address was published, or empty
+ * @param copy set if a program has published a listed point
  */
 record PointRow(
     PointState state,
     Source source,
     boolean isTypeConfirmed,
     ReadingHistory history,
-    String publishedName) {
+    @Nullable DefinitionCopy copy) {
   /** Where {@code state} is from. The ordinal is the stored code. */
   enum Source {
     /** A {@link PointUpdate}. */
@@ -36,18 +35,18 @@ record PointRow(
   private static final int EXPECTED_GATEWAY_ROW_BYTES = 160;
 
   PointRow(PointState state, Source source, boolean isTypeConfirmed, ReadingHistory history) {
-    this(state, source, isTypeConfirmed, history, "");
+    this(state, source, isTypeConfirmed, history, null);
   }
 
   /** A program's value keeps the readings of {@code previous}. */
   static PointRow createPublished(
-      PointState state, @Nullable PointRow previous, String publishedName) {
+      PointState state, @Nullable PointRow previous, @Nullable DefinitionCopy copy) {
     return new PointRow(
         state,
         Source.PUBLISHER,
         false,
         previous == null ? ReadingHistory.EMPTY : previous.history,
-        publishedName);
+        copy);
   }
 
   static PointRow decode(byte[] bytes) {
@@ -61,7 +60,7 @@ record PointRow(
         decoder.getEnum(Source.values()),
         decoder.getBoolean(),
         ReadingHistory.readFrom(decoder),
-        decoder.getRemaining() == 0 ? "" : PointId.readFrom(decoder).name());
+        decoder.getRemaining() == 0 ? null : DefinitionCopy.readFrom(decoder));
   }
 
   static @Nullable PointRow readRow(StateReader reader, byte[] key) {
@@ -87,21 +86,26 @@ record PointRow(
   }
 
   byte[] encode() {
-    if (history.readings().isEmpty() && publishedName.isEmpty()) {
+    if (history.readings().isEmpty() && copy == null) {
       return state.encode();
     }
     Encoder encoder = new Encoder(EXPECTED_GATEWAY_ROW_BYTES).put(state).putEnum(source);
     encoder.putBoolean(isTypeConfirmed).put(history);
-    return (publishedName.isEmpty() ? encoder : encoder.put(new PointId(-1, publishedName)))
-        .toBytes();
+    return (copy == null ? encoder : encoder.put(copy)).toBytes();
   }
 
   PointRow withSource(Source newSource) {
     return new PointRow(state, newSource, isTypeConfirmed, history);
   }
 
+  /** A gateway's reading can raise an alarm, so the copy no longer proves that there is none. */
   PointRow withHistory(ReadingHistory newHistory) {
-    return new PointRow(state, source, isTypeConfirmed, newHistory, publishedName);
+    return new PointRow(
+        state,
+        source,
+        isTypeConfirmed,
+        newHistory,
+        copy == null ? null : copy.withFlags(copy.isPublishedByName(), false));
   }
 
   /** Returns whether it is verified, with no disconnection or data loss before {@code next}. */
@@ -135,6 +139,11 @@ record PointRow(
         .withQuality(state.quality().withFlag(Quality.Flag.NOT_TOPICAL))
         .withSourceTime(state.sourceTimeMicros())
         .withType(state.type());
+  }
+
+  /** Returns the listed name by which a value at an address was published, or an empty string. */
+  String getPublishedName() {
+    return copy != null && copy.isPublishedByName() ? copy.decodeDefinition().name() : "";
   }
 
   ConditionCheck.Order getOrder() {

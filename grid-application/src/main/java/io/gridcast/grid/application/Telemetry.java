@@ -4,6 +4,7 @@ import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.grid.message.AlarmCondition;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointDefinition;
 import io.gridcast.grid.message.PointId;
@@ -19,47 +20,57 @@ import org.jspecify.annotations.Nullable;
 final class Telemetry {
   private Telemetry() {}
 
-  /** Without a point list it costs two gets and one put, except for a new point or an alarm. */
+  /** It costs two gets and one put, except for a name, a new point, a new list or an alarm. */
   static PointUpdate.Receipt applyUpdate(
       int substation, Message message, PointUpdate request, Transaction transaction) {
-    if (request.derivation() != null || request.label() != null) {
-      throw new RejectedMessageException(
-          "point="
-              + request.point()
-              + " has a derivation or a label, which only the group may set");
-    }
+    checkRequest(request);
     ListedPoints list = ListedPoints.readActive(transaction, substation);
     PointUpdate update =
         list.isPresent() ? request.withPoint(list.resolvePoint(request.point())) : request;
-    PointDefinition definition = list.findDefinition(update.point());
-    if (definition == null && !update.point().equals(request.point())) {
-      throw new RejectedMessageException(
-          "point=" + request.point() + " is a command, which has no value");
-    }
-    if (AlarmRow.isReservedPoint(update.point())) {
-      throw new RejectedMessageException(
-          "point=" + update.point() + " is reserved for the group's own alarms: use another name");
-    }
     Alarms alarms = new Alarms(transaction, substation, message, true);
     if (list.isUnswept()) {
       settlePoint(substation, request.point(), list, alarms, transaction);
     }
     byte[] key = Table.POINTS.createKey(substation, update.point());
     PointRow previous = PointRow.readRow(transaction, key);
+    DefinitionCopy copy = list.copyDefinition(update.point(), previous);
+    PointDefinition definition = copy == null ? null : copy.decodeDefinition();
+    boolean isResolved = !update.point().equals(request.point());
+    if (definition == null && isResolved) {
+      throw new RejectedMessageException(
+          "point=" + request.point() + " is a command, which has no value");
+    }
     PointState next = PointRow.createState(previous, update, message.timestampMicros());
-    String publishedName = definition == null ? "" : request.point().name();
-    transaction.put(key, PointRow.createPublished(next, previous, publishedName).encode());
+    ConditionCheck check = null;
+    boolean isNormal = false;
+    if (copy != null && definition != null && definition.isMonitored()) {
+      isNormal =
+          copy.isNormal()
+              && !update.alarm()
+              && definition.computeCondition(
+                      update.type(), update.value(), update.quality(), AlarmCondition.NORMAL)
+                  == AlarmCondition.NORMAL;
+      check =
+          isNormal
+              ? null
+              : alarms.checkValue(definition, update, ConditionCheck.Order.NEWEST, false);
+      isNormal = check == null || check.next() == AlarmCondition.NORMAL;
+    }
+    transaction.put(
+        key,
+        PointRow.createPublished(
+                next, previous, copy == null ? null : copy.withFlags(isResolved, isNormal))
+            .encode());
 
     if (previous == null) {
       alarms.getAccount().addPoint();
     }
     PointUpdate published;
-    if (definition != null && definition.isMonitored()) {
-      ConditionCheck check =
-          alarms.checkValue(definition, update, ConditionCheck.Order.NEWEST, false);
+    if (check != null) {
       published = alarms.applyCheck(check, update, next);
     } else {
-      published = PointLabels.labelUpdate(update, definition, null);
+      published =
+          PointLabels.labelUpdate(update, definition, isNormal ? AlarmCondition.NORMAL : null);
       if (update.alarm()) {
         alarms.raisePointAlarm(update, definition, next.version(), AlarmRow.PointChange.NONE);
       }
@@ -76,6 +87,19 @@ final class Telemetry {
         previous == null ? 0 : previous.state().value(),
         message.timestampMicros(),
         previous == null ? PointType.UNSPECIFIED : previous.state().type());
+  }
+
+  private static void checkRequest(PointUpdate request) {
+    if (request.derivation() != null || request.label() != null) {
+      throw new RejectedMessageException(
+          "point="
+              + request.point()
+              + " has a derivation or a label, which only the group may set");
+    }
+    if (AlarmRow.isReservedPoint(request.point())) {
+      throw new RejectedMessageException(
+          "point=" + request.point() + " is reserved for the group's own alarms: use another name");
+    }
   }
 
   private static void settlePoint(
@@ -140,7 +164,7 @@ final class Telemetry {
       if (row.history().readings().isEmpty()) {
         PointDefinition definition = list.findLabel(row);
         states.add(
-            definition == null && row.publishedName().isEmpty()
+            definition == null && row.copy() == null
                 ? stored
                 : PointLabels.labelState(row.state(), definition).encode());
         continue;

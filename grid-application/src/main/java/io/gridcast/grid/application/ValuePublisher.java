@@ -206,6 +206,11 @@ final class ValuePublisher {
     PointUpdate update = createUpdate(observation, raisesAlarm, raisesAlarm);
     if (definition != null && definition.isMonitored()) {
       update = checkCondition(definition, observation, ConditionCheck.Order.UNCERTAIN, true, state);
+      if (row != null && row.copy() != null) { // The program's next value must read the entry.
+        transaction.put(
+            Table.POINTS.createKey(substation, row.state().point()),
+            row.withHistory(row.history()).encode());
+      }
     } else {
       if (raisesAlarm) {
         alarms.raisePointAlarm(

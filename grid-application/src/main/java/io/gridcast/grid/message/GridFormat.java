@@ -141,7 +141,8 @@ public final class GridFormat {
 
   static String decodeText(byte[] bytes) {
     String text = new String(bytes, StandardCharsets.UTF_8);
-    if (!Arrays.equals(text.getBytes(StandardCharsets.UTF_8), bytes)) {
+    // Malformed input decodes to the replacement character.
+    if (text.indexOf(0xfffd) >= 0 && !Arrays.equals(text.getBytes(StandardCharsets.UTF_8), bytes)) {
       throw new MalformedDataException("text is not valid UTF-8");
     }
     return text;

@@ -87,8 +87,10 @@ public record PointDefinition(
 
   /** Throws {@link IllegalArgumentException} unless a listed point may have {@code name}. */
   public static void checkName(String name) {
-    GridFormat.checkRange(
-        "nameBytes", name.getBytes(StandardCharsets.UTF_8).length, 1, MAX_NAME_BYTES);
+    if (name.isEmpty() || name.length() > MAX_NAME_BYTES / 3) { // No char takes more bytes.
+      GridFormat.checkRange(
+          "nameBytes", name.getBytes(StandardCharsets.UTF_8).length, 1, MAX_NAME_BYTES);
+    }
     PointId point = new PointId(-1, name);
     if (point.equals(GridEvent.Alarm.CONNECTION_POINT)
         || point.equals(AlarmEntry.OVERFLOW_POINT)

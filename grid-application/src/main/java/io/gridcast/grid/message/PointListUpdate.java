@@ -43,7 +43,8 @@ public sealed interface PointListUpdate extends GridUpdate<PointListUpdate.Recei
 
   /**
    * Does a part of the work that a change leaves: it compares the stored values with the new list,
-   * and deletes the rows of a replaced list or an abandoned import. {@link Stage} needs that done.
+   * and after {@link Begin} deletes any rows of an earlier list or import. {@link Stage} needs that
+   * done.
    */
   record Sweep(int substation) implements PointListUpdate {
     @Override

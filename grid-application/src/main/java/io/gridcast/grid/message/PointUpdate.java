@@ -35,6 +35,7 @@ public record PointUpdate(
   private static final int DERIVATION_FLAG = 16;
 
   private static final int LABEL_FLAG = 32;
+  private static final int EXPECTED_HEADER_BYTES = 80;
 
   /**
    * The result of an update.
@@ -171,6 +172,11 @@ public record PointUpdate(
   public PointUpdate withAttachment(byte[] newAttachment) {
     return new PointUpdate(
         point, value, quality, sourceTimeMicros, alarm, newAttachment, type, derivation, label);
+  }
+
+  @Override
+  public byte[] encode() {
+    return new Encoder(EXPECTED_HEADER_BYTES + attachment.length).put(this).toBytes();
   }
 
   @Override

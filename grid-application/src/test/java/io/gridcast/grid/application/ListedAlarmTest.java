@@ -98,6 +98,24 @@ class ListedAlarmTest extends PointListFixture {
   }
 
   @Test
+  void aProgramsNormalValueEndsTheAlarmOfAGatewayAndOfANewList() {
+    importList(DEFINITIONS);
+    TestConnection connection = replaceConnection();
+    publishValue("DC.OK", 1);
+    publishValue("DC.OK", 1);
+    connection.appendRecords(createValues(Evidence.REPORT, 0));
+    assertThat(readEntry("DC.OK").isActive()).isTrue();
+    publishValue("DC.OK", 1);
+    assertThat(readEntry("DC.OK").isActive()).isFalse();
+
+    publishValue("101", 11_000);
+    importList(List.of(createSwitch(101, "BB1.U", IecType.M_SP_NA_1)));
+    assertThat(readEntry("101").isActive()).isTrue();
+    publishValue("101", 1);
+    assertThat(readEntry("101").isActive()).isFalse();
+  }
+
+  @Test
   void aValueOfAnotherTypeIsNotScaledAndIsAnAlarm() {
     importList(DEFINITIONS);
     group.applyUpdate(

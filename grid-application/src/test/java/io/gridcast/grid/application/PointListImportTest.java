@@ -96,8 +96,11 @@ class PointListImportTest extends PointListFixture {
             .toList();
     importList(longList);
     stageList(longList);
-
     importList(DEFINITIONS);
+    assertThat(group.getKeyCount()).isGreaterThan(longList.size());
+    do {
+      group.advanceTime(1_000_000);
+    } while (group.fireDueTimers() > 0);
 
     assertThat(group.getKeyCount()).as("with two more history entries").isEqualTo(keyCount + 2);
     assertThat(group.usedBytes.get(ADMINISTRATOR)).isEqualTo(group.countStoredBytes());
