@@ -23,6 +23,7 @@ import io.gridcast.provisioning.config.Inventory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -41,6 +42,17 @@ import org.junit.jupiter.api.io.TempDir;
 class FeederIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final List<Integer> HOSTILE_SLOTS = List.of(5, 6);
+  private static final String POINT_LIST =
+      """
+      IOA,Name,Type,Scale,Feedback IOA
+      501,UPSTREAM,M_DP_TB_1,,
+      502,Q1,M_DP_TB_1,,
+      503,Q0,M_DP_TB_1,,
+      510,FAULT,M_SP_TB_1,,
+      2001,UPSTREAM.CMD,C_DC_NA_1,,501
+      2002,Q1.CMD,C_DC_NA_1,,502
+      2003,Q0.CMD,C_DC_NA_1,,503
+      """;
 
   @TempDir Path directory;
   private LocalCell cell;
@@ -53,6 +65,7 @@ class FeederIT {
       cell = started;
       cell.waitUntilReady(TIMEOUT);
       runCommand(0, "publish --substation 0 frequency 50");
+      importList(0, POINT_LIST + "100,frequency,M_ME_NC_1,1,");
       gateway.submit(
           () ->
               runCommand(
@@ -65,6 +78,7 @@ class FeederIT {
         startAttack();
         checkInterlock(feeder);
         checkIsolation(feeder);
+        checkListChanges(feeder);
         assertTrue(
             cell.getStatus().getAlarms().stream()
                 .noneMatch(alarm -> alarm.alarm().type().name().contains("DIVERGED")));
@@ -136,6 +150,24 @@ class FeederIT {
             .filter(line -> line.matches(".*\"type\":\"command\".*\"extension\":\"feeder\".*"))
             .count(),
         history);
+  }
+
+  /** The list is from before the rollout, and the two hostile replicas still attack. */
+  private void checkListChanges(SimulatedFeeder feeder) throws IOException {
+    List<String> executedCommands = List.copyOf(feeder.listExecutedCommands());
+    runCommand(0, "tag set --substation 0 Q1 --reason crew");
+    assertTrue(importList(2, POINT_LIST.replace(",,502", ",,")).contains("point=502 is tagged"));
+    assertTrue(importList(0, POINT_LIST + "101,frequency,M_ME_NC_1,2,").contains("revision 2"));
+    assertEquals(
+        100, Double.parseDouble(runCommand(0, "read --console 0 --substation 0 frequency")));
+    assertTrue(runCommand(2, "command --substation 0 Q1.CMD off").contains("tagged: crew"));
+    assertEquals(executedCommands, feeder.listExecutedCommands());
+  }
+
+  private String importList(int expectedExitCode, String text) throws IOException {
+    Path file = Files.writeString(directory.resolve("points.csv"), text);
+    return runCommand(
+        expectedExitCode, "point import --substation 0 --timeout 60", file.toString());
   }
 
   private LocalCell startCell() throws Exception {
