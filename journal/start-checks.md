@@ -12,6 +12,8 @@
 The firewall check needs each table of the machine's layout, not dormant, with rules in its base chains. Then it tests the two values whose example defaults fail open: the first and last replica user must be unable to dial a listener of
 the launcher, and `link_interface` must be the interface with `wormhole_address`. Wrong addresses mostly fail closed.
 
+**What failed.** The units only ordered themselves after `nftables.service`, which Debian does not enable, so no machine would have started after a power failure. An independent tester (a model) found that. Each unit now loads its file.
+
 **Not covered.** Rules that are removed after the start; a sparse image or thin volume whose space the replicas share. The Btrfs and ZFS cases were not run.
 
 **Test.** `StartChecksIT` runs `start` with the packaged rules in its own namespaces, with one defect in each case.

@@ -28,6 +28,10 @@ class StartChecksIT {
       PATH=$PATH:/usr/sbin:/sbin
       mount_tmpfs() { mkdir -p $1; mount -t tmpfs none $1; }
       load_rules() { sed "$2" ../packaging/nftables/$1.nft | $3 nft --file -; }
+      boot() {
+        nft flush ruleset
+        $(sed -n 's|/etc/gridcast|../packaging/nftables|; s/^ExecStartPre=-//p' ../packaging/systemd/$1.service)
+      }
       state=$1/state control="ip netns exec gridcast-control"
       mount_tmpfs /run/netns; mount_tmpfs $state; mount_tmpfs $state/wormhole
       ip link set lo up
@@ -63,9 +67,9 @@ class StartChecksIT {
       delimiter = '|',
       textBlock =
           """
-          hosts/host-0     | true                                        |                       | type=tmpfs
-          hosts/host-1     | umount $state/wormhole                      |                       | type=tmpfs
-          wormholes/host-1 | umount $state/wormhole                      |                       | type=tmpfs
+          hosts/host-0     | boot gridcast                               |                       | type=tmpfs
+          hosts/host-1     | umount $state/wormhole; boot gridcast-host  |                       | type=tmpfs
+          wormholes/host-1 | umount $state/wormhole; boot gridcast-wormhole |                       | type=tmpfs
           hosts/host-0     | umount $state/wormhole                      | ALLOW_SHARED_LOG_DISK | can fill the cell log
           hosts/host-0     | mount -m -B $state/wormhole $state/replicas/shard-0 | ALLOW_SHARED_LOG_DISK | replicas/shard-0
           hosts/host-1     | nft flush ruleset                           | ASSUME_FIREWALL | no table=gridcast_ordinary
