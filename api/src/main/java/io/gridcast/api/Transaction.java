@@ -43,6 +43,12 @@ public interface Transaction extends StateReader {
   default void markEssential() {}
 
   /**
+   * Has the group stream's followers get this call's updates within 10 ms. A busy group holds other
+   * updates for up to 150 ms, to send them together.
+   */
+  default void markUrgent() {}
+
+  /**
    * Keeps this update's effects if it ends by throwing a {@link RejectedMessageException}, so that
    * it can record its refusal. The group stream still omits the update. A call that exceeds a limit
    * keeps nothing.

@@ -73,6 +73,11 @@ public interface ForwardingTransaction extends Transaction {
   }
 
   @Override
+  default void markUrgent() {
+    delegate().markUrgent();
+  }
+
+  @Override
   default void keepEffectsOnRejection() {
     delegate().keepEffectsOnRejection();
   }

@@ -305,6 +305,11 @@ final class GroupReplica implements GroupStatus {
     }
 
     @Override
+    public void onUrgentUpdate() {
+      clients.onUrgentUpdate();
+    }
+
+    @Override
     public boolean shouldYield() {
       return shard.scheduler().shouldYield();
     }

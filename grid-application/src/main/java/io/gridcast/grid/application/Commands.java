@@ -174,6 +174,9 @@ final class Commands {
       selections.releaseSelection(result.commandNumber());
       selections.save();
     }
+    if (issued.command().binding() != null) {
+      transaction.markUrgent(); // An IEC 104 server confirms the command when the stream has this.
+    }
     GridEvent.CommandCompleted completed = new GridEvent.CommandCompleted(issued, result);
     SubstationAccount account = new SubstationAccount(transaction, substation);
     account.appendHistory(message.timestampMicros(), completed);

@@ -79,6 +79,9 @@ final class Telemetry {
     if (definition != null) {
       transaction.setStreamPayload(published.encode());
     }
+    if (published.type().isDiscrete()) {
+      transaction.markUrgent();
+    }
     if (previous != null || published.alarm()) {
       transaction.markEssential();
     }

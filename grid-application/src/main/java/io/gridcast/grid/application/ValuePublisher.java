@@ -66,6 +66,9 @@ final class ValuePublisher {
             && connection.isSettled();
     list = list != null ? list : ListedPoints.readActive(transaction, substation);
     for (PointUpdate object : values.objects()) {
+      if (values.evidence() == Evidence.REPORT && object.type().isDiscrete()) {
+        transaction.markUrgent();
+      }
       PointMapper.Target target =
           mapper.mapObject(object, connectionId, hasCurrentType, isReinterrogated);
       PointDefinition definition = list.findDefinition(target.point());

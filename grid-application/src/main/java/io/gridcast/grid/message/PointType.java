@@ -26,6 +26,11 @@ public enum PointType {
     return this == NORMALIZED || this == SCALED || this == FLOAT || this == INTEGRATED_TOTAL;
   }
 
+  /** Returns whether it is known to be a state or an event, such as a switch's position. */
+  public boolean isDiscrete() {
+    return this != UNSPECIFIED && !isMeasurement();
+  }
+
   /** Returns the position that {@code value} represents, or null if this is not a switch. */
   public @Nullable SwitchState findSwitchState(double value) {
     if (this == SINGLE) {

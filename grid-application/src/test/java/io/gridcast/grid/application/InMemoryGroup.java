@@ -54,6 +54,7 @@ public final class InMemoryGroup implements Transaction {
   int getCount;
   int putCount;
   public int essentialCount;
+  int urgentCount;
 
   public synchronized <R> R applyUpdate(ClientId sender, GridUpdate<R> update) {
     try {
@@ -226,6 +227,11 @@ public final class InMemoryGroup implements Transaction {
   @Override
   public void markEssential() {
     essentialCount++;
+  }
+
+  @Override
+  public void markUrgent() {
+    urgentCount++;
   }
 
   @Override

@@ -148,6 +148,10 @@ public final class GroupClients {
     subscriptions.onStreamChanged(stream);
   }
 
+  public void onUrgentUpdate() {
+    subscriptions.onUrgentUpdate();
+  }
+
   /** Resumes paused clients and, on a member, sends events. */
   public void serveClients(long nowNanos) {
     if (!pausedAccounts.isEmpty()) {

@@ -70,11 +70,15 @@ final class Subscribers {
 
   private boolean hasHeldUpdates;
 
-  /** The role streams with new events that their followers have not been offered. */
+  /**
+   * The role streams with new events that their followers have not been offered, and the group
+   * stream if one of those is urgent.
+   */
   private final Set<StreamKey> changedRoles = new LinkedHashSet<>();
 
   private final BusyMeter roleMeter = new BusyMeter(MIN_BUSY_ROLE_CHANGES_PER_SECOND);
   private int roleChangeCount;
+  private int urgentChangeCount;
   private long nextRoleFlushNanos = Long.MIN_VALUE;
   private final PageCache pages = new PageCache();
 
@@ -123,6 +127,14 @@ final class Subscribers {
       roleChangeCount++;
     } else if (links != null) {
       links.values().forEach(this::markReady);
+    }
+  }
+
+  /** It is paced like an alarm, so that a storm of them costs few writes. */
+  void onUrgentUpdate() {
+    if (hasHeldUpdates) {
+      changedRoles.add(StreamKey.GROUP);
+      urgentChangeCount++;
     }
   }
 
@@ -293,7 +305,9 @@ final class Subscribers {
     if (changedRoles.isEmpty()) {
       return;
     }
-    roleMeter.addEvents(roleChangeCount, nowNanos);
+    // An alarm is often an urgent update too.
+    roleMeter.addEvents(Math.max(roleChangeCount, urgentChangeCount), nowNanos);
+    urgentChangeCount = 0;
     roleChangeCount = 0;
     if (nowNanos < nextRoleFlushNanos && roleMeter.isBusy(nowNanos)) {
       pollScheduler.accept(nextRoleFlushNanos);

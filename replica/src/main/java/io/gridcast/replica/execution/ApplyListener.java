@@ -12,6 +12,9 @@ public interface ApplyListener {
 
   void onStreamChanged(StreamKey stream);
 
+  /** The group stream's new events must not wait for later ones. */
+  default void onUrgentUpdate() {}
+
   /** Precedes the reply to a request that took more work than its operations include. */
   void onWorkCharged(ClientId sender, long workNanos);
 

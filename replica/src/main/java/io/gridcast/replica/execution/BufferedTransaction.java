@@ -214,6 +214,11 @@ public final class BufferedTransaction implements OverwritingTransaction {
   }
 
   @Override
+  public void markUrgent() {
+    effects.isUrgent = true;
+  }
+
+  @Override
   public void keepEffectsOnRejection() {
     keepsEffectsOnRejection = true;
   }

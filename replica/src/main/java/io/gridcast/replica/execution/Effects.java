@@ -51,6 +51,7 @@ public final class Effects implements Encodable {
   // The flags of the encoding.
   private static final int ESSENTIAL_FLAG = 1;
   private static final int KEPT_REJECTION_FLAG = 2;
+  private static final int URGENT_FLAG = 4;
 
   /** An event, before it has a position. */
   public record Emission(StreamKey stream, String topic, byte[] payload, long expiryMicros)
@@ -96,6 +97,7 @@ public final class Effects implements Encodable {
   public long growthBytes;
 
   boolean isEssential;
+  boolean isUrgent;
 
   /**
    * Whether the changes apply although the sender gets a rejection. {@code outcome} is then a
@@ -218,11 +220,13 @@ public final class Effects implements Encodable {
     }
     effects.growthBytes = decoder.getInt();
     int flags = decoder.getByte();
-    int validFlags = ESSENTIAL_FLAG | (kind == Call.Kind.UPDATE ? KEPT_REJECTION_FLAG : 0);
+    int validFlags =
+        ESSENTIAL_FLAG | URGENT_FLAG | (kind == Call.Kind.UPDATE ? KEPT_REJECTION_FLAG : 0);
     if ((flags & ~validFlags) != 0) {
       throw new MalformedDataException("flags=" + flags + " are not valid for " + kind);
     }
     effects.isEssential = (flags & ESSENTIAL_FLAG) != 0;
+    effects.isUrgent = (flags & URGENT_FLAG) != 0;
     effects.isKeptRejection = (flags & KEPT_REJECTION_FLAG) != 0;
     effects.streamPayload =
         decoder.getBoolean() ? decoder.getBytes(StateMachine.MAX_PAYLOAD_BYTES) : null;
@@ -260,7 +264,9 @@ public final class Effects implements Encodable {
     }
     encoder.putInt(Math.toIntExact(growthBytes));
     encoder.putByte(
-        (isEssential ? ESSENTIAL_FLAG : 0) | (isKeptRejection ? KEPT_REJECTION_FLAG : 0));
+        (isEssential ? ESSENTIAL_FLAG : 0)
+            | (isUrgent ? URGENT_FLAG : 0)
+            | (isKeptRejection ? KEPT_REJECTION_FLAG : 0));
     encoder.putBoolean(streamPayload != null);
     if (streamPayload != null) {
       encoder.putBytes(streamPayload);

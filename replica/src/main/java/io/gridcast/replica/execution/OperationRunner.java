@@ -147,6 +147,9 @@ public final class OperationRunner {
     for (int index = 0; index < effects.emissions.size(); index++) {
       effects.emissions.get(index).limitExpiry(maxExpiryMicros).appendTo(streams, origin);
     }
+    if (effects.isUrgent) {
+      streams.markUrgent();
+    }
     if (effects.isKeptRejection) {
       return new Outcome(false, outcome.value());
     }

@@ -13,6 +13,7 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.PageMode;
 import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.Request;
 import io.gridcast.protocol.StreamFilter;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Link;
@@ -280,6 +281,28 @@ class SubscriptionsTest {
         new Credential(0, CONSOLE, 1, VerificationKey.NONE, new byte[Signer.SIGNATURE_BYTES]);
     return new ClientLink(
         link, credential, new ClientAccount(CONSOLE, 0), () -> GroupOrigin.INITIAL);
+  }
+
+  @Test
+  void anUrgentUpdateIsNotHeld() {
+    subscribeConsole();
+    for (int count = 0; count < 3; count++) {
+      subscriptions.onRequestApplied(createUpdateRequest());
+      subscriptions.onStreamChanged(StreamKey.GROUP);
+      fixture.commitUpdate(CONSOLE, (message, transaction) -> {});
+      subscriptions.sendEvents(count);
+    }
+    assertThat(link.frameCount).as("the third update is held").isEqualTo(2);
+
+    fixture.urgentUpdateListener = subscriptions::onUrgentUpdate;
+    fixture.commitUpdate(CONSOLE, (message, transaction) -> transaction.markUrgent());
+    subscriptions.sendEvents(3);
+    assertThat(link.frameCount).isEqualTo(4);
+  }
+
+  private Request createUpdateRequest() {
+    Operation update = new Operation(Operation.Kind.UPDATE, new byte[0]);
+    return new Request(createClientLink().credential, 1, 1, 0, 0, false, List.of(update));
   }
 
   private void subscribeConsole() {

@@ -39,6 +39,7 @@ public final class ExecutorFixture implements StateMachine, ApplyListener {
   public Executor executor = new Executor(store, this, 0);
   public BiConsumer<Message, Transaction> updateHandler = (message, transaction) -> {};
   BiConsumer<DueTimer, Transaction> timerHandler = (timer, transaction) -> {};
+  public Runnable urgentUpdateListener = () -> {};
   public long nowMicros = 1000;
   boolean yieldsAlways;
   int yieldCount;
@@ -71,6 +72,11 @@ public final class ExecutorFixture implements StateMachine, ApplyListener {
 
   @Override
   public void onStreamChanged(StreamKey stream) {}
+
+  @Override
+  public void onUrgentUpdate() {
+    urgentUpdateListener.run();
+  }
 
   @Override
   public void onWorkCharged(ClientId sender, long workNanos) {

@@ -46,6 +46,8 @@ public final class Streams {
   /** The streams that the current entry has appended to. */
   private final ArrayDeque<EventStream> grownStreams = new ArrayDeque<>();
 
+  private boolean hasUrgentUpdate;
+
   private long generation;
 
   public Streams(RowStore store, WorkMeter meter, Supplier<GroupLimits> limits) {
@@ -126,11 +128,20 @@ public final class Streams {
     }
   }
 
+  /** See {@link Transaction#markUrgent}. */
+  public void markUrgent() {
+    hasUrgentUpdate = true;
+  }
+
   /** Reports the streams that the entry has appended to. */
   public void finishEntry(ApplyListener listener) {
     for (EventStream stream; (stream = grownStreams.poll()) != null; ) {
       stream.isGrown = false;
       listener.onStreamChanged(stream.key);
+    }
+    if (hasUrgentUpdate) {
+      hasUrgentUpdate = false;
+      listener.onUrgentUpdate();
     }
   }
 
