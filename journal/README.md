@@ -147,6 +147,7 @@ The [bug entries](#bugs) follow the design entries.
 
 - [Tags, cancellations, the history of actions, and read-only consoles](tags-and-permissions.md)
 - [Point lists](point-lists.md)
+- [The IEC 104 server](iec104-server.md)
 - [The shared alarm list](alarm-list.md)
 - [The gateway as an ordered, durable pipe](gateway-pipe.md)
 - [The group derives a gateway's points and alarms](gateway-derivation.md)

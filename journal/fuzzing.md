@@ -104,6 +104,7 @@ stateful targets, where it catches only gross excess.
 | `link-framing` | the frames do not depend on how the stream is cut into reads |
 | `batch-segment` | a predecessor's log yields the right batch or none |
 | `iec104`, `json-lines` | each update that is produced is one that the group can decode |
+| `iec104-server` | a master's input closes no other connection; its commands reach the application |
 | `grid-apply` | a sequence of messages gets only rejections or decodable results, within the API's size limits |
 | `replica-core` | under a hostile member and client, the replica never throws, votes in another view, sends a malformed frame or accuses another member |
 | `wormhole-core` | under any calls from two hostile replicas, 7 wormholes agree, commit no batch of theirs, exclude no correct member and keep committing |

@@ -62,7 +62,7 @@ Dependencies point inward, and `ArchitectureTest` checks that.
 | `grid-application` | the bundled application and its messages; its digest is the replicated version | `protocol` |
 | `grid` | the client of that application | `client`, `grid-application` |
 | `testkit` | runs an application or extension in a [unit test](../docs/tasks/applications.md#calling-and-testing) | `grid`, `replica` |
-| `gateway` | the IEC 104 [gateway](../docs/concepts/gateway.md) | `grid` |
+| `gateway` | the IEC 104 [gateway](../docs/concepts/gateway.md) and [server](../docs/tasks/iec104-server.md) | `grid` |
 | `json` | the JSON and text forms of the grid's messages | `grid` |
 | `http` | the [HTTP interface](../docs/reference/http.md), on Jetty | `json` |
 | `provisioning` | inventories, bundles, images and the list of clients | `wormhole-admin`, `replica`, `grid` |

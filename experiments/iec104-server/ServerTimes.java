@@ -116,7 +116,10 @@ public class ServerTimes {
     loadPoints(deployment);
     System.out.printf("lists and values: %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
     startNanos = System.nanoTime();
-    int port = Ports.findFreeRange(1);
+    int port;
+    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = probe.getLocalPort();
+    }
     Process server = new ProcessBuilder(arguments[1], "iec104-server", "--dir=" + cell, "--listen=127.0.0.1:" + port)
         .redirectError(Path.of(arguments[2], "server.log").toFile()).start();
     Runtime.getRuntime().addShutdownHook(new Thread(server::destroyForcibly));

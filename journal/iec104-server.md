@@ -1,0 +1,53 @@
+# The IEC 104 server
+
+**Problem.** An existing control centre had nothing to connect to. IEC 104 has no identity for a command, no answer for "unknown", and no way to say that a whole station is outdated.
+The rejected options below were reasoned about, not built, unless they have a figure.
+
+## A repeated frame
+
+A master repeats an unacknowledged frame on its next connection, which may end at another server with another console.
+
+| option | why not |
+| --- | --- |
+| Remember frames in the server | A restart forgets them, and the other server never had them. |
+| `KeyedCommand`, with the frame as its key | Keys are per console. Without a time tag, the second `raise` ever would be a copy. |
+| That key with a time bucket | A copy can fall into the next bucket. |
+| Read the point's last command, and use its number as the key | One more round trip, and a refusal would stay with the key for good. |
+| Chosen: `RelayedCommand`, and a row of fixed size for each point's last execute | |
+
+With a time tag the row decides exactly. Without one, only causality tells a copy from a new command: the frame's N(R) shows whether the master had received the previous confirmation.
+So a point takes one command at a time from a connection, until that acknowledgement. That also makes the last execute the only one that can be repeated.
+
+The command carries the raw value, and the group scales it. The first design scaled it in the server, where a list that is one import behind would have sent the outstation another number.
+
+## Unknown has no answer
+
+A negative confirmation says "not carried out", and invites a repetition. A master's timeout says what is known.
+
+**Wrong guess.** Refusing at once while the group is unreachable looked safe, since that frame goes nowhere. An independent tester (a model) repeated a frame during a pause of the cell, got that refusal,
+and saw the first copy operate the breaker. Now only the group's own refusal is passed on for a direct operate, and not if it concerns a possible copy.
+The tester also found a positive answer to an expired copy, and a selection that outlasted its refused operate.
+
+Two refusals remain that a copy could contradict: the address is no longer listed, or another connection has since selected the point.
+
+## When values are current
+
+`Reachable` and `SnapshotEnd` say that the stream continues, not that it has caught up. So the server reads the stream's end, and a group's points are good once it has reached that within 2 s.
+An event older than 4 s, or a pause of the process, starts this again. A read each 2 s would also find a silent stall, but cost the fleet 150 commits a second for each server.
+
+An import moves a program's values between addresses without an update. The server first kept the old value there as good. A value now needs the name that the list gives its address.
+
+## Queues
+
+- Reading a point's state when the window opens needs no queue, but lets a value overtake older events. So changes are encoded once, at once, and shared by the masters.
+- An interrogation is read in parts of 256 points, which join the same queue.
+- Each common address has a queue of its own. They take turns, and a backlog fills its frames.
+- An event buffer for an absent master was not built: two servers could not agree on what it has received. The background scan gives a master that switches over the present state.
+
+## Coalescing
+
+A busy group holds its stream for 100 to 150 ms. An option of the subscription would have cost a write for each measurement, and flushing at each alarm would miss a switch without a normal state.
+So the application calls `markUrgent` for a reported state or event, and for a listed command's result. Those are paced like alarms: at once, or each 10 ms above 100 a second.
+
+## Figures
+
