@@ -120,7 +120,7 @@ public class ServerTimes {
     try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = probe.getLocalPort();
     }
-    Process server = new ProcessBuilder(arguments[1], "iec104-server", "--dir=" + cell, "--listen=127.0.0.1:" + port)
+    Process server = new ProcessBuilder("taskset", "-c", System.getenv().getOrDefault("SERVER_CPUS", "28-31"), arguments[1], "iec104-server", "--dir=" + cell, "--listen=127.0.0.1:" + port)
         .redirectError(Path.of(arguments[2], "server.log").toFile()).start();
     Runtime.getRuntime().addShutdownHook(new Thread(server::destroyForcibly));
     try {
@@ -129,7 +129,7 @@ public class ServerTimes {
       startThread(() -> runMaster(port));
       timeInterrogation("idle");
       appendsPerSecond = gateways.length * POINT_COUNT * CHANGES_PER_POINT_SECOND / VALUES_PER_APPEND;
-      timeChanges("warm-up", server, 15);
+      timeChanges("warm-up", server, 20);
       timeChanges("steady", server, 20);
       timeInterrogation("under load");
       appendsPerSecond = 0;
