@@ -51,3 +51,29 @@ So the application calls `markUrgent` for a reported state or event, and for a l
 
 ## Figures
 
+`experiments/iec104-server/run` plays each substation's gateway, with 1,000 listed points and uneven Poisson traffic. One master has the default window of 12, on loopback.
+What the server adds is the time from a change's arrival at a plain Java follower to its arrival at the master. That includes the two clients' differing waits for the members.
+The cell, the load and the server have cores of their own. Each column is **one run** of 20 s, after 20 s of warm-up.
+
+| | the fleet, without `markUrgent` | the fleet | a quarter |
+| --- | --- | --- | --- |
+| points; changes a second | 800,000; 25,298 | 800,000; 25,335 | 200,000; 6,091 |
+| groups; shards; the server's cores | 300; 5; 4 | 300; 5; 4 | 12; 1; 2 |
+| peak resident memory, MiB | 834 | 731 | 258 |
+| the server's CPU, cores | 0.74 | 0.76 | 0.16 |
+| added: p50, p90, p99, maximum in ms | 4.7, 32, 97, 375 | 1.7, 12, 41, 256 | 0.3, 1.6, 6.1, 101 |
+| a switch, from its commit to the master: p50, p99 | 15, 157 | 2.4, 40 | 0.4, 4.5 |
+| a measurement, the same | 11, 152 | 3.4, 109 | 19, 133 |
+| an interrogation of all points, idle and under load, in s | 3.4, 6.1 | 2.8, 4.0 | 0.8, 0.2 |
+| until `ready`, in s | 51 | 43 | 21 |
+| points that were wrong or doubtful at the end | 4,000 | 0 | 0 |
+
+**At the fleet's size the target of 10 ms holds for the median, and not for p90.** Those runs had 35 replicas on 24 of 32 virtual cores, at a load of 126 to 154, and the hypervisor withheld 4 to 5 cores on average.
+How much of the tail is the server's is not known. The last column alone had an initial heap of 640 MiB: no full collection, and young ones of 2 to 8 ms in the measured time.
+
+The first column's 4,000 are the size of 4 substations. Their changes also missed the follower, as late updates do, so those gateways had probably lost their leases. That run did not count wrong and doubtful apart.
+
+**The start** waits for the snapshots and lists, and a client may use 20% of a shard's thread. In both runs of the fleet, the server reported groups as unreachable while it read them.
+What a start costs the cell's other clients was not measured.
+
+Jazzer ran the target `iec104-server` for 90 s, with 64,770 inputs and no finding.

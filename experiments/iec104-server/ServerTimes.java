@@ -74,6 +74,7 @@ public class ServerTimes {
       return grid.submitUpdate(append).whenComplete((result, failure) -> {
         if (failure == null) {
           confirmedCount = Math.max(confirmedCount, result.value().nextIndex());
+          FAILURE_COUNT.addAndGet(result.value().isCurrent() ? 0 : 1);
         } else if (FAILURE_COUNT.getAndIncrement() == 0) {
           failure.printStackTrace();
         }
@@ -134,8 +135,10 @@ public class ServerTimes {
       timeInterrogation("under load");
       appendsPerSecond = 0;
       Thread.sleep(3000);
-      long wrongCount = Stream.of(gateways).mapToLong(each -> IntStream.rangeClosed(1, POINT_COUNT).filter(address -> each.sent[address] != each.shown[address]).count()).sum();
-      System.out.println("wrong or doubtful at the end: " + wrongCount + "; failed appends: " + FAILURE_COUNT);
+      Map<String, Long> outcomes = Stream.of(gateways)
+          .flatMap(each -> IntStream.rangeClosed(1, POINT_COUNT).mapToObj(address -> Double.isNaN(each.shown[address]) ? "doubtful" : each.sent[address] == each.shown[address] ? "right" : "wrong"))
+          .collect(Collectors.groupingBy(outcome -> outcome, Collectors.counting()));
+      System.out.println("at the end: " + outcomes + "; failed or late appends: " + FAILURE_COUNT);
       Files.readAllLines(Path.of("/proc/" + server.pid() + "/status")).stream().filter(line -> line.matches("(VmHWM|Threads).*")).forEach(System.out::println);
     } finally {
       Files.readAllLines(Path.of(arguments[2], "server.log")).stream().limit(4).forEach(System.out::println);

@@ -14,7 +14,11 @@ import io.gridcast.client.ClientRuntime;
 import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.host.Host;
+import io.gridcast.host.Isolation;
+import io.gridcast.host.LaunchOptions;
 import io.gridcast.host.LocalCell;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.files.FileTrees;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -119,6 +123,7 @@ class Iec104ServerIT {
     HostileCell.waitForLies(cell);
 
     checkLostGroup(gateway);
+    checkNewHistory();
     assertThat(outstation.executions).isEqualTo(expectedExecutions);
     checkReadings();
   }
@@ -205,6 +210,27 @@ class Iec104ServerIT {
         .filteredOn(reading -> reading.commonAddress() == STATION)
         .isNotEmpty()
         .noneMatch(Reading::isGood);
+  }
+
+  /** A format withdraws each value and list, and the same master sees only the new ones as good. */
+  private void checkNewHistory() throws Exception {
+    resources.remove(cell);
+    cell.close();
+    waitUntil(() -> !isProgramPointGood(13));
+    int readingCount = readings.size();
+    for (HostBundle host : cell.getDeployment().getHostBundles()) {
+      FileTrees.deleteTree(host.getStateDirectory());
+      Host.formatHost(host);
+    }
+    cell =
+        addResource(
+            LocalCell.start(cell.getDeployment(), LaunchOptions.DEFAULT, Isolation.createLocal()));
+    importList(2, "IOA,Name,Type\n1,P1,1\n13,P13,13\n");
+    runCommand("publish --substation 2 P1 1");
+    waitUntil(() -> isProgramPointGood(1));
+    master.interrogateStation(PROGRAM_STATION);
+    assertThat(readings.stream().skip(readingCount).filter(Reading::isGood).map(Reading::address))
+        .containsOnly(1);
   }
 
   /** Each good value is one that the point has had, and none follows a later one. */
