@@ -80,7 +80,8 @@ In 75 s many of the 160,000 points get their first update, so a longer run may c
 ## Imports and files
 
 With the timer's deletion, 9 imports of 20,000 points in a row took 3.9 to 6.1 s at a load average of 57 to 90. The first, into a new cell, was the slowest, and the 8 replacements took at most 5.4 s.
-Most had addresses 700 apart. The command itself used 3.5 to 4.4 s of CPU there, so it is now the limit. No quiet machine has run this.
+Nine more took 4.0 to 5.1 s at a load of 52, and the slowest of another substation's 6,692 messages took 160 ms.
+Most lists had addresses 700 apart. The command itself used 3.1 to 4.4 s of CPU, so it is probably the limit now. No quiet machine has run this.
 
 Of 248 re-saved forms of three point lists and a substation list, none was misread, apart from the empty Scale above. A substation's number as `12.0` or `1.2E+01` was refused, and now is not.
 A section's title with a remark beside it is still refused, with its row. The export also escapes a formula that follows a semicolon and a space or a quotation mark; no spreadsheet has checked that.
