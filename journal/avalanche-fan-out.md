@@ -24,3 +24,23 @@ Each row has single runs of `experiments/avalanche/cut-workload` on an otherwise
 | 14 | 1 while busy | 7; 10 | 362; 451 | 1,607; 1,790 | 1,812; 2,014 |
 
 **Not built.** An erasure code needs no timeout, but 7 thirds of an event and their digests are 920 bytes. A digest for a whole page needs equal boundaries at all members.
+
+## Later runs
+
+These have the [steady window](steady-window.md) and the [changes for reconnection](reconnection.md), but not `be189045`. Each is one run on 32 cores.
+
+| run | result, ms |
+| --- | --- |
+| all of `grid-shard.toml`; its cores waited 117 s in all for other guests | 29 late commands, up to 419; alarms answered within 1,246, and delivered within 1,760. Outside the avalanche's 2 s, 1 message was late, just after the clients' outage, and none after the site's return. |
+| `cut-workload 150` | 7 late commands, up to 307; alarms within 6,513 |
+| 800 clients in one JVM on 8 cores, and one shard on 24, for two steps of 6 s at 20,000 messages/s without each first second | none late; p50 38 and 23, p99 104 and 95. `000ff0d9` had 0 and 1.1% late, with p50 53 and 81, and p99 115 and 202. |
+
+Two runs of the cut at `eaff07ae` had 14 and 1 late commands, of at most 353 and 332 ms, and alarms within 2,288 and 1,994 ms. Their cores waited 31 and 12 s in all for other guests.
+`cell-fleet-load.toml` did not start on that machine: its 4,150 clients exceeded the limit on one process's descriptors.
+
+**A follower that stops reading** delayed nobody in one smaller run, on 10 cores with 6 followers. A `gridcast watch` of all alarms, with the identity that also sent the commands, read one avalanche of 8,000 alarms and was suspended for the next.
+The slowest command took 126 ms and then 110, and the slowest alarm 601 and then 518.
+
+**What stands in the way.** In the avalanche's second, one machine runs the cell, the links (3.7 cores) and all followers (2.5 to 4, and 2.5 for their collector). The 5 active ordering threads then wait for a core for 40 to 50% of their running time,
+and the median command takes 145 to 185 ms where it takes 107 with 2 followers. Longer commits also slow the gate's window, so the alarms' answers alone take 1.2 to 1.8 s.
+Links that use CUBIC were not measured. At 30 ms and 0.5% loss it carries about 0.8 MB/s on a connection (calculated), and a follower needs 2.5 MB from each member.

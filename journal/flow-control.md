@@ -131,6 +131,7 @@ In that test, at 4% loss with 4 answering members, 21 of 1,374 updates are late 
 
 **That test first judged one lucky seed,** which had 1 late update against a limit of 5. Later changes of timing gave it 9. Over 24 seeds the mean went from 3.6 at `3b4c080d` to 4.8, with a standard error of 0.5 each, so a regression is possible but not shown.
 Even the earlier commit exceeded the limit in 5 seeds. The test now applies the same limit to the mean of seeds 1 to 8, and passes narrowly.
+A second reader (a model) found no regression: over seeds 25 to 72 the mean is 3.8 at `3b4c080d`, and 3.5 with the [steady window](steady-window.md), each with a standard error of 0.4.
 A client measures its distance only while its shortest latency is high. So after its path has become longer, it sends no probes for up to 10 minutes.
 
 **Reconnection is missed.** After an outage of 15 s, 800 clients had all their links within about 2 s, but messages were late for 3.6 s, and connected clients waited up to 2.4 s (one run, 11 cores for the cell). The rebuild afterwards made none late.

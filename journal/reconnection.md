@@ -19,3 +19,12 @@ These are single runs with 400 clients, 24 of them connected, after an outage of
 | `000ff0d9` | 5.5 | 3,031 |
 | with the [steady window](steady-window.md) and the first two changes | 3.8 | 1,795 |
 | with all three | 3.4 | 817 |
+
+**Both targets are missed with 800 clients.** The cell had 19 cores of a quiet machine, and the clients 13, in one JVM with a runtime each. Each row is one run.
+
+| build | last late message, s | slowest message of a connected client, ms | links of 5,600 after 1, 2 and 4 s |
+| --- | --- | --- | --- |
+| `000ff0d9` | 6.3 | 3,088 | 2,554; 4,373; 5,284 |
+| with all three | 6.1 | 2,261 | 3,091; 4,974; 5,459 |
+
+What holds the messages back there is not traced. The ordering threads ran for under half of the time, and some links were still missing after 5 s.

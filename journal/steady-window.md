@@ -20,6 +20,14 @@ The simulator ran 6 groups with 84 substations at 3,000 messages/s for 4 s, besi
 
 So the window trades alarms for commands, and commands come first. Hence the still longer constant. No variant helped when 2 of the 5 correct members lacked the CPU for the load: 67 to 87% were late.
 
+With 4 s, the same avalanche ran for 6 seeds. The strict test passes for about half of them either way, so it now demands 8 seeds, and is still expected to fail.
+
+| gate | late commands of 600 | slowest alarm, ms |
+| --- | --- | --- |
+| fixed limits; light senders are released first | 11 | 1,625 to 1,767 |
+| following within 4 s | 11 | 1,378 to 1,521 |
+| and [light senders](reconnection.md) with up to 4 requests | 5 | 1,300 to 1,483 |
+
 ## The clients
 
 | finding | change |

@@ -13,7 +13,7 @@ When a wormhole restarts under twice the usual load, messages are late as its re
 **Cause.** Mostly CPU: a host's replicas and its wormhole queue for cores, and a command waits in those queues as long as telemetry. Members ask clients to
 [coalesce](../flow-control.md), which does not shorten a backlog that has committed.
 
-In [an avalanche](../avalanche-window.md), the slowest commands take 0.4 to 1.1 s, and alarms 6 s to reach the last follower. Neither has a test.
+In [an avalanche](../avalanche-fan-out.md), the slowest commands take 0.2 to 0.4 s, and alarms 2 s to reach the last of 30 followers. `WideAreaAvalancheTest.noCommandAndNoOtherGroupIsLate` is expected to fail, and the alarms have no test.
 
 An application that is loaded again after each checkpoint also runs its first calls cold. With Jackson in a large jar, at 1,000 calls a second
 on a shared machine, 13% took over 200 ms, and up to 2 s. That is the price of [equal step counts](step-count-loses-confirmed-writes.md).
