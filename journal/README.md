@@ -214,6 +214,7 @@ The [bug entries](#bugs) follow the design entries.
 - [One true-size cell on separate machines](cell-on-separate-machines.md)
 - [What the new commit path, I/O threads and flow control measure on one machine](figures-of-the-new-paths.md)
 - [Where the CPU time of `cell.toml` goes, and who waits for it](cpu-of-a-cell.md)
+- [The CPU time of a message at true size](cpu-at-true-size.md)
 - [The checks that are made at a vote](checks-at-a-vote.md)
 - [Leads on the clients that needed no change](client-leads.md)
 - [Leads on extensions and verified calls](extension-leads.md)

@@ -24,3 +24,5 @@ with 50 to 90% of every CPU stolen, the failover's latency is unchanged.
 **Tests.** `HostOutageScenarioTest.overloadOfAllHostsProvokesNoElection` runs 16 start times, of which 8 failed; 48 have no election now. It replaces the
 test that allowed a few. `CellLogTest.electsWithinOneTermWhileFramesAreDelayed` had 11, 26 and 35 further terms in 100 elections, and allows 2:
 a lost or overtaken request can still split a vote. `commitsWithin150MillisWhenCoordinatorsSiteIsCutOff` passed only with its own seed, and runs four.
+
+**It is rarer, and not gone.** At `ddb9e11e`, start time 19 had one election, which was 1 of 28 that ran. Its cause was not traced, so any change of timing can fail the test.
