@@ -243,3 +243,60 @@ covers a rotated bundle that was never used, whatever the administrator's clock 
 2. Fences the host, and waits until each shard has committed a checkpoint without it. After 60 s it gives up, and admits the host unchanged.
 3. Runs the command. After a failure or 5 minutes it raises `exposure_exceeded`, and repeats it 10 s later. `logs/fence.log` has the output.
 4. Admits the host, whose replicas fetch their state.
+
+## [Metrics, alerts and audit events](../docs/reference/metrics.md)
+
+**Alerts.**
+
+| Alert | Severity | Condition |
+| --- | --- | --- |
+| `GridcastLateMessages` | critical | 3 replicas of a group counted a late message in the last 5 min |
+| `GridcastGroupUnavailable` | critical | a group is [stalled](../docs/reference/cli.md#status), is throttled or has fewer than 4 members |
+| `GridcastRebuildDeadlineMissed` | critical | a slot is overdue, or was in the last 15 min |
+| `GridcastNoFaultToSpare` | critical | a group tolerates no further fault for 30 s |
+| `GridcastMissingBatch` | critical | 3 replicas of a group lack a committed batch for 30 s |
+| `GridcastNoCoordinator` | critical | a cell has no coordinator, or its log commits nothing, for 15 s |
+| `GridcastCellDown` | critical | no wormhole of a cell answers for 30 s; it lasts until one does, or the cell's targets are removed |
+| `GridcastSafetyAlarm` | critical | a fork, a proven or undecided divergence, missing data, lost files, an exceeded exposure bound, or a throttled group |
+| `GridcastSiteLossWouldStopCell` | warning | for 1 min, a site's loss would leave fewer than 4 working members |
+| `GridcastHostCutOff` | warning | a host does not follow its cell's coordinator for 15 s |
+| `GridcastControlFramesDropped` | warning | a control socket dropped frames in the last 5 min; its buffers get 4 MiB if `net.core.rmem_max` and `wmem_max` allow |
+| `GridcastReplicaExcluded` | warning | a group excluded a replica in the last 15 min |
+| `GridcastReplicaMissingBatch` | warning | one replica lacks a committed batch for 1 min |
+| `GridcastWormholeLate` | warning | more than 3 timers ran over 10 ms late in 5 min |
+| `GridcastChannelBudget` | warning | a host sends over 40% of its control budget, of which votes may use 50% |
+| `GridcastHostDown`, `GridcastAlarm` | warning | a host does not answer, or another alarm is active, for 30 s |
+
+## [The IEC 104 gateway](../docs/concepts/gateway.md)
+
+**Heartbeats.** Each second the gateway checks that the outstation has nothing queued, and commits that fact as a **heartbeat**. A connection is
+**settled** once no replay is expected any more. That takes 5 heartbeats after the clean close of a settled connection, and otherwise 40.
+A TCP reset is no clean close, since a firewall may have sent it.
+
+**Quality.** Until then, a report with an older time tag than the point's does not replace its value. The outstation's clock may have been set back, so a
+value that such a report contradicts is `not_topical` too.
+A saturated link has no heartbeats, so all its points are `not_topical`, although values and alarms still flow. Nor has one whose
+time tags advance at under 0.6 or over 1.4 times the gateway's clock: its outstation is sending a backlog at its own pace.
+
+**Replays.** A value that may be a replay never ends an active alarm in the [alarm list](../docs/tasks/control-room.md#the-alarm-list). The next interrogation
+does, or the next report that is certainly newer. An interrogated value has no time tag, so no report is certainly newer than it until the connection has settled.
+If a measurement's alarm may be a replay, the first value that cannot be one raises a labelled alarm if it differs.
+
+**The label.** These alarms have the label:
+
+- those from polled values, or from a gateway that has been replaced;
+- reports without an unambiguous 56-bit time tag, until the connection has settled;
+- reports whose tag is not the point's highest, or is over an hour ahead;
+- reports with another kind of time tag (none, 24-bit or invalid, 56-bit) than the point's last alarm without the label, as in a double
+  transmission. A later connection may change the kind once it has settled.
+
+## [Command line](../docs/reference/cli.md)
+
+**The checks of `plan`.** It exits with 1 unless all of these hold:
+
+1. A rebuild meets the deadline.
+2. Planned rebuilds use at most half of a host's transfer rate and of `transfers_per_host`. The rest is kept for suspects.
+3. The updates use at most half of `--cores`, and the replicas fit `--memory-gib`.
+4. No shard gets more than 10,000 updates/s.
+5. The states fit `--disk-gb`. With `--read-ms`, a shard needs at most 32 reads at once, and a successor verifies its files within the deadline.
+6. No [site](../docs/tasks/sites.md) among several holds 4 hosts of a cell.
