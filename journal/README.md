@@ -205,6 +205,7 @@ The [bug entries](#bugs) follow the design entries.
 - [The full fleet in shards](fleet-of-shards.md)
 - [Stalls of a shared disk](disk-stalls.md)
 - [Earlier figures on one machine](figures-before-0.4.0.md)
+- [Figures of earlier commits, before 0.5.0](figures-before-0.5.0.md)
 - [Earlier figures on separate machines](fleet-figures-before-0.4.0.md)
 
 ### Reviews after release 0.4.0

@@ -39,7 +39,7 @@ And a large block cache is no longer scanned for deleted files, which held its l
 
 ## Together
 
-[Three alternated runs](../docs/performance.md#cold-reads) of that shard gave 39% less in `state-reader`, and 8% less in the ordering threads. The former's context switches fell from 10.5 to 5.8 a message.
+[Three alternated runs](figures-before-0.5.0.md#cold-reads) of that shard gave 39% less in `state-reader`, and 8% less in the ordering threads. The former's context switches fell from 10.5 to 5.8 a message.
 The cores were saturated, so the ordering threads were preempted often, and their own switches fell only from 12.8 to 12.1. The p50 was 265, 216 and 117 ms, against 2,116, 244 and 302. No such runs on a quiet machine exist.
 
 On separate machines, one run of a true-size cell with these changes took 2.26 ms a message, with 0.32 cores a host in `state-reader`. Two earlier runs took 2.7 and 2.8 ms, and 0.56 and 0.61 cores.

@@ -98,7 +98,7 @@ a synced overwrite of 4 KiB added 64 KiB to `write_bytes` and 4 KiB to the devic
 `--shards`. A rebuild is assumed to take 1.5 s plus the largest shard's state at 80% of the link rate, or of `--disk-mb` if that is lower.
 
 Cores and memory follow measured cells with the grid application, for an even load of
-`--update-rate` in each group. [Your own application](../docs/performance.md#your-own-application) needs more of both, and a large state needs further memory as file cache.
+`--update-rate` in each group. [Your own application](figures-before-0.5.0.md#your-own-application) needs more of both, and a large state needs further memory as file cache.
 
 Compare the disk writes with the disk's rated endurance. The first line counts the batch logs, the cell log, checkpoints and compaction, from `--update-rate`
 and `--update-bytes`. It assumes that updates are scattered over a large state, which overstates the writes of a small one. Rebuilds add little while successors

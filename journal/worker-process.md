@@ -51,7 +51,7 @@ now gets one request.
 
 ## Where the latency goes
 
-[The manual](../docs/performance.md#your-own-application) has the comparison with 0.3.0. The worst gap is the 99th percentile at 83
+[Another entry](figures-before-0.5.0.md#your-own-application) has the comparison with 0.3.0. The worst gap is the 99th percentile at 83
 calls/s, 2.2 times that of 0.3.0. Timed in one replica, from sending a run to its last report, on the loaded machine:
 
 | calls/s | messages to the worker in a run | median of a run | median of a call |
