@@ -1,16 +1,16 @@
 # The size of the code, before and after
 
 **Problem.** A review of `165f9e50` found that each defect had gained another class or inference. The aim was fewer rules, beside new features.
-**The code grew by a sixth, and only two of the counts below fell.**
+**The code grew by 21%, and only two of the counts below fell.**
 
-| count | `165f9e50` | `be189045` |
+| count | `165f9e50` | `74d34401` |
 | --- | --- | --- |
-| lines of product code | 127,273 | 149,160 |
+| lines of product code | 127,273 | 153,439 |
 | of those, in the wormhole | 15,004 | 15,262 |
 | of those, in `upgrade` | 5,097 | 5,925 |
-| lines of test tools | 29,547 | 35,317 |
+| lines of test tools | 29,547 | 35,359 |
 | limiting classes | 55 | 56 |
-| their lines | 4,740 | 5,449 |
+| their lines | 4,740 | 5,469 |
 | classes in feedback loops on overload | 9 | 7 |
 | token buckets | 32 | 38 |
 | notions of history | 9 | 8 |
