@@ -213,6 +213,7 @@ The [bug entries](#bugs) follow the design entries.
 - [Where the fleet's time goes](time-breakdown.md)
 - [The product in a real grid's conditions](grid-baseline.md)
 - [One true-size cell on separate machines](cell-on-separate-machines.md)
+- [The full fleet at its true size](fleet-at-true-size.md)
 - [What the new commit path, I/O threads and flow control measure on one machine](figures-of-the-new-paths.md)
 - [Where the CPU time of `cell.toml` goes, and who waits for it](cpu-of-a-cell.md)
 - [The CPU time of a message at true size](cpu-at-true-size.md)

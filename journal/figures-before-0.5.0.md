@@ -63,3 +63,51 @@ Commit `2b26eab3` alternated with release 0.3.0, which ran the jar inside the re
 
 The aim is at most twice the latency and CPU. **The 99th percentile at 83 calls/s misses it,** with a factor of 2.2.
 A replica has a worker and a spare. Each takes 40 to 47 MiB with this jar, and 85 MiB with Jackson, Guava, Gson and Kotlin's library.
+
+## Separate machines, in one site and with small states
+
+Hosts are virtual machines with 8 cores and 32 GiB, on shared hardware with differing processors, and run JDK 25. The hypervisor withheld a mean of up to 3.9 cores from a host of the fleet,
+and up to 2.1 from a generator. The network is a user-space tunnel, which takes about one core of each host, and which the control channel shares.
+Under the fleet's load, **bare datagrams between the machines also took over 200 ms** for some round trips.
+
+Every run follows [the benchmark's steps for several machines](../docs/tasks/benchmark.md), with `--round-trip-ms 3`. Each figure is from one run.
+Latencies are in milliseconds, and CPU is in milliseconds a message over all replicas and wormholes.
+
+### The full fleet
+
+35 hosts carry 300 groups in 25 shards, and 17 machines of 4 cores run the 4,150 clients. Every shard has 2 hostile replicas and its planned rebuilds, and at 240 s
+one slot of every group is rebuilt at once. A run has 9,216,852 messages in 360 s.
+
+| | `muravia.toml` | `fleet/muravia-live.toml` |
+| --- | --- | --- |
+| commit | `a9588cd6`, with [a sampled trace](time-breakdown.md#method) | `69c557df` |
+| state of a group, **in place of 4 GB** | 8 MiB, not accessed | 112 MiB, under scattered traffic |
+| late | **96,069, or 1.0%** | **99,977, or 1.1%** |
+| of which commands | 3,987 | 3,717 |
+| p50; p99; max | 30; 203; 1,581 | 33; 208; 5,337 |
+| hosts whose records are missing from the rows below | 0 | 4 |
+| CPU | 2.0 | 2.9 |
+| overdue rebuilds, of 1,620 | 0 | 0 |
+| the longest rebuild | 35 s | 48 s |
+| correct replicas that restarted | 0 | 0 |
+| control channel of all hosts, MB/s | 19.9 | 19.0 |
+| the same in the 18 s after every group's rebuild was ordered | 19.3 | 18.6 |
+| the most of its control budget that a host used: in the run; in those 18 s | 9.2%; 4.3% | 7.1%; 4.3% |
+
+The clients' records are complete. The attacks on the hosts without records are not confirmed, and those hosts' digests were not compared.
+The journal shows [where the time goes](time-breakdown.md), and a cell at up to 8 times its rate.
+
+### One cell
+
+The first two runs are of `58adcc4a`, the others of `fb03a821`. The last three have the traffic of `cell.toml` for 70 s, without attackers.
+
+| workload | sent | late | p50 | p99 | max | CPU |
+| --- | --- | --- | --- | --- | --- | --- |
+| `cell.toml` | 1,039,790 | **58** | 26 | 90 | 249 | 2.1 |
+| `fleet/cell-100.toml`, with 100 groups | 1,734,557 | **3,118** | 33 | 119 | 1,063 | 1.5 |
+| `cell-host-failures.toml` | 1,647,102 | **350** | 26 | 92 | 367 | 1.3 |
+| no fault | 349,353 | 0 | 21 | 54 | 173 | 1.8 |
+| the coordinator's host loses power, and starts 10 s later; a correct successor restarted | 349,353 | 0 | 24 | 71 | 156 | 1.8 |
+| four sites, 10 to 20 ms apart; one with 2 hosts, but not the coordinator, is cut off | 349,353 | 0 | 55 | 91 | 161 | 1.5 |
+
+The journal has [the details](fleet-of-shards.md), and [the figures that precede shards](fleet-figures-before-0.4.0.md).

@@ -37,7 +37,7 @@ At 2.6 bytes on disk for each byte of state, 112 MiB a group leaves a host 6 GB 
 
 ## The fleet's runs
 
-[The manual](../docs/fleet-performance.md#the-full-fleet) has the figures of the run with live state. The run with cold state, also of `69c557df`, had 847 late commands, a p50 of 30 ms, a p99 of 125, a maximum of 1,445,
+[Another entry](figures-before-0.5.0.md#the-full-fleet) has the figures of the run with live state. The run with cold state, also of `69c557df`, had 847 late commands, a p50 of 30 ms, a p99 of 125, a maximum of 1,445,
 2.0 ms of CPU a message, rebuilds of up to 18 s, and one correct replica that restarted. [A later run](time-breakdown.md) has replaced it in the manual. **With 24,410 late messages, shards did worse than release 0.3.0's 6,579**, at a similar p99 and about 40% of the CPU.
 The two runs had different machines and were not alternated, so this neither shows nor excludes a regression.
 

@@ -4,7 +4,7 @@
 
 **Found by.** The developers (models), with the benchmark and the audit.
 
-**How it shows.** The [full fleet](../../docs/fleet-performance.md) has 1.0% of its messages late ([where the time goes](../time-breakdown.md)). With every group at 10 times its rate, or on hosts
+**How it shows.** The [full fleet](../../docs/fleet-performance.md) has 0.9% of its messages late ([where the time goes](../fleet-at-true-size.md)). With every group at 10 times its rate, or on hosts
 with half the cores, thousands are late, commands included. One group at 58,000 messages/s has 0.4 to 1.1% late.
 
 When a wormhole restarts under twice the usual load, messages are late as its replicas return. While large states are loaded, and after exclusions in `live-shard.toml`,
