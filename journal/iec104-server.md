@@ -28,7 +28,24 @@ A negative confirmation says "not carried out", and invites a repetition. A mast
 and saw the first copy operate the breaker. Now only the group's own refusal is passed on for a direct operate, and not if it concerns a possible copy.
 The tester also found a positive answer to an expired copy, and a selection that outlasted its refused operate.
 
-Two refusals remain that a copy could contradict: the address is no longer listed, or another connection has since selected the point.
+The server's own refusals could still contradict a first copy: the address is no longer listed, or another connection has since selected the point.
+
+| option | why not |
+| --- | --- |
+| No answer to any such execute | A mistyped address would cost a timeout, and a known result would be withheld. |
+| Remember the removed addresses in the server | A restarted server has not seen them. |
+| Submit the execute as usual | The group cannot keep one console's connections apart, and would carry it out. |
+| Chosen: submit it with `isCopyCheck`, which issues nothing | It costs one commit, and an unreachable group leaves the execute unanswered. |
+
+A format erases the row, and a new group has no `getRollbackMicros`. So a group without a list calls each direct operate a possible copy. After a `HistoryChange`, the server only checks a direct operate
+that may precede it, and passes on no refusal. The new tests showed that such a copy had been executed again after an import.
+An unknown common address has no group to ask, unless this server has served it. It is refused once all groups have been current, and have kept their lists, for the age that a copy can have.
+
+What remains:
+
+- A server that starts after a format and an import [executes the copy](bugs/format-forgets-last-execute.md).
+- Without a time tag, a copy that follows a different execute of its point cannot be told from a new command.
+- A server without `--enable-commands` refuses every execute, also the copy of one that another server has passed on.
 
 ## When values are current
 

@@ -81,7 +81,8 @@ public final class Samples {
                   IecType.C_RC_TA_1,
                   Pulse.DEFAULT,
                   1,
-                  1)),
+                  1,
+                  false)),
           Map.entry(SwitchState.class, SwitchState.ON),
           Map.entry(PointId.class, PointId.parse("Süd")),
           Map.entry(

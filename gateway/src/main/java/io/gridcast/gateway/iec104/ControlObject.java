@@ -93,7 +93,8 @@ public record ControlObject(
         };
     // A cancellation operates nothing, and may mirror the time tag of its select.
     long tagMicros = action == Command.Action.CANCEL ? 0 : timeTagMicros;
-    return new RelayedCommand(command, type, Pulse.values()[qualifier], tagMicros, confirmedNumber);
+    return new RelayedCommand(
+        command, type, Pulse.values()[qualifier], tagMicros, confirmedNumber, false);
   }
 
   private Command.Type getCommandType() {

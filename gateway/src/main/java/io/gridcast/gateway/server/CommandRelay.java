@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The commands and selections of all masters. A command outlasts its connection. */
 final class CommandRelay {
@@ -22,8 +23,33 @@ final class CommandRelay {
   /** The group knows only the console, so it cannot keep this server's masters apart. */
   private final Map<Target, PointControl> selectors = new HashMap<>();
 
+  /** By common address. Their groups may still have the result of a repeated execute. */
+  private final Map<Integer, Station> removedStations = new HashMap<>();
+
+  /** The last time at which a common address that is unknown now may have had a list. */
+  private long listsUncertainNanos;
+
   CommandRelay(ServerContext context) {
     this.context = context;
+    markListsUncertain();
+  }
+
+  void markListsUncertain() {
+    listsUncertainNanos = context.nowNanos;
+  }
+
+  void addRemovedStation(Station station) {
+    removedStations.put(station.encoder.commonAddress(), station);
+    markListsUncertain();
+  }
+
+  @Nullable Station findRemovedStation(int commonAddress) {
+    return removedStations.get(commonAddress);
+  }
+
+  /** Returns whether an execute for an unknown common address may repeat one that had a list. */
+  boolean mayHaveLostList(long timeTagMicros) {
+    return context.mayRepeatFromBefore(listsUncertainNanos, timeTagMicros);
   }
 
   boolean isFull() {

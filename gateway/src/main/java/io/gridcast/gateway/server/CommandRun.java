@@ -162,13 +162,16 @@ final class CommandRun {
 
   /**
    * Only the group knows whether a direct operate is the copy of one that another connection or
-   * server has submitted.
+   * server has submitted, and only if it still has the substation and that history.
    */
   private boolean isUnexecuted(Throwable failure) {
     boolean mayBeCopy = relayed.command().action() == Command.Action.DIRECT_OPERATE;
     if (failure instanceof RejectedException rejection) {
       return !rejection.getReason().endsWith(RelayedCommand.POSSIBLE_COPY_REASON)
-          && !(mayBeCopy && rejection.isTemporary());
+          && !(mayBeCopy
+              && (rejection.isTemporary()
+                  || !station.isServed()
+                  || station.group.mayHaveLostExecute(relayed.timeTagMicros())));
     }
     return !mayBeCopy
         && (failure instanceof ExpiredException

@@ -52,6 +52,7 @@ final class GroupMirror {
   private boolean wasCurrent;
   private long refollowAtNanos = NEVER;
   private long lastEventMicros;
+  private long historyChangeNanos = ServerContext.NO_EVENT;
 
   /** A new history replays its retained events. The masters may have had those up to this time. */
   private long replayedMicros;
@@ -77,6 +78,11 @@ final class GroupMirror {
     return wasCurrent || !isReachable;
   }
 
+  /** Returns whether an execute may repeat one that only an earlier history has. */
+  boolean mayHaveLostExecute(long timeTagMicros) {
+    return context.mayRepeatFromBefore(historyChangeNanos, timeTagMicros);
+  }
+
   void handleEvent(FleetEvent event) {
     if (event instanceof FleetEvent.Change change) {
       applyChange(change.event());
@@ -89,6 +95,7 @@ final class GroupMirror {
       discardValues("the stream has a gap");
     } else if (event instanceof FleetEvent.HistoryChange) {
       replayedMicros = lastEventMicros;
+      historyChangeNanos = context.nowNanos;
       lists.discardRevisions();
       discardValues("its history has changed");
     } else if (event instanceof FleetEvent.Unreachable outage) {

@@ -144,7 +144,19 @@ final class MasterSession {
 
   private void handleCommand(Asdu request, ControlObject object) {
     boolean isCancel = request.getCause() == Asdu.CAUSE_DEACTIVATION;
+    boolean mayBeCopy =
+        context.settings.allowsCommands() && PointControl.isExecute(request, object);
     Station station = stations.get(request.commonAddress());
+    if (station == null && mayBeCopy && relay.mayHaveLostList(object.timeTagMicros())) {
+      Station removed = relay.findRemovedStation(request.commonAddress());
+      if (removed == null) {
+        logRefusal(
+            request, "no point list is known for it; it may be a copy, so it gets no answer");
+      } else {
+        getControl(removed, object).handleRequest(request, object);
+      }
+      return;
+    }
     if (!checkHeader(request, isCancel ? Asdu.CAUSE_DEACTIVATION : Asdu.CAUSE_ACTIVATION, false)
         || station == null) {
       return;
@@ -152,19 +164,26 @@ final class MasterSession {
     String defect = object.findDefect();
     if (!context.settings.allowsCommands()) {
       refuseRequest(request, "the server runs without --enable-commands");
-    } else if (!station.hasCommand(object.address(), object.type())) {
+    } else if (!mayBeCopy && !station.hasCommand(object.address(), object.type())) {
       refuseRequest(
-          request,
-          Asdu.CAUSE_UNKNOWN_OBJECT_ADDRESS,
-          "address=" + object.address() + " is not listed with this type");
+          request, Asdu.CAUSE_UNKNOWN_OBJECT_ADDRESS, PointControl.describeUnlisted(object));
     } else if (defect != null) {
       refuseRequest(request, defect);
     } else {
-      controls
-          .computeIfAbsent(
-              new CommandRelay.Target(station, object.address()),
-              target -> new PointControl(context, relay, this, target))
-          .handleRequest(request, object);
+      getControl(station, object).handleRequest(request, object);
     }
+  }
+
+  /** Stores none for an unlisted point, since a master can name 16 million of them. */
+  private PointControl getControl(Station station, ControlObject object) {
+    CommandRelay.Target target = new CommandRelay.Target(station, object.address());
+    PointControl control = controls.get(target);
+    if (control == null) {
+      control = new PointControl(context, relay, this, target);
+      if (station.hasCommand(object.address(), object.type())) {
+        controls.put(target, control);
+      }
+    }
+    return control;
   }
 }

@@ -52,6 +52,15 @@ final class PointControl {
     return isSelectPending || context.nowNanos < selectionEndNanos;
   }
 
+  /** Returns whether the outstation may have carried out a copy of {@code request}. */
+  static boolean isExecute(Asdu request, ControlObject object) {
+    return !request.isTest()
+        && request.causeOctet() == Asdu.CAUSE_ACTIVATION
+        && !object.isSelect()
+        && object.findDefect() == null;
+  }
+
+  /** A {@code request} for a point that is not listed must be an execute. */
   void handleRequest(Asdu request, ControlObject object) {
     if (lastRequest != null && !session.isAcknowledged(confirmationFrame)) {
       // The master cannot have seen the answer, and would take a copy's refusal for it.
@@ -68,12 +77,19 @@ final class PointControl {
     if (relay.isFull()) { // It may be a copy, so no refusal is certain.
       session.logRefusal(request, "too many commands are in progress, so it gets no answer");
       lastRequest = null;
+    } else if (!target.station().hasCommand(object.address(), object.type())) {
+      refuseUnlessCopy(
+          request, object, Asdu.CAUSE_UNKNOWN_OBJECT_ADDRESS, describeUnlisted(object));
     } else if (relay.isSelectedByOther(target, this)) {
-      refuseRequest(request, "another connection has selected the point");
+      refuseUnlessCopy(
+          request,
+          object,
+          request.getConfirmationCause(),
+          "another connection has selected the point");
     } else if (object.isSelect() && !isCancel) {
       selectPoint(request, object);
     } else if (select == null && !isCancel) {
-      executeCommand(request, object, Command.Action.DIRECT_OPERATE);
+      operateDirectly(request, object);
     } else if (select == null || !isSelecting()) {
       lastSelect = null;
       refuseRequest(request, "this connection has no selection of the point, or it has expired");
@@ -86,6 +102,10 @@ final class PointControl {
       cancelSelection(select, run -> {});
       refuseRequest(request, "it differs from its select");
     }
+  }
+
+  static String describeUnlisted(ControlObject object) {
+    return "address=" + object.address() + " is not listed with this type";
   }
 
   /** Releases the point at the outstation, once a pending select has its result. */
@@ -119,6 +139,37 @@ final class PointControl {
         });
   }
 
+  private void operateDirectly(Asdu request, ControlObject object) {
+    if (target.station().group.mayHaveLostExecute(object.timeTagMicros())) {
+      refuseUnlessCopy(
+          request,
+          object,
+          request.getConfirmationCause(),
+          "the group's history has just changed; select first");
+    } else {
+      executeCommand(request, object, Command.Action.DIRECT_OPERATE);
+    }
+  }
+
+  /** Submits no command. The group says whether an execute repeats one, whose answer it gets. */
+  private void refuseUnlessCopy(Asdu request, ControlObject object, int cause, String reason) {
+    if (!isExecute(request, object)) {
+      refuseRequest(request, reason);
+      return;
+    }
+    session.logRefusal(request, reason);
+    relay.startRun(
+        target.station(),
+        createCommand(object, Command.Action.DIRECT_OPERATE).toCopyCheck(),
+        run -> {
+          if (run.getOutcome() == CommandRun.Outcome.NOT_EXECUTED && run.getCommandNumber() == 0) {
+            sendAnswer(request.createRefusal(cause));
+          } else {
+            answerExecute(request, Command.Action.DIRECT_OPERATE, run);
+          }
+        });
+  }
+
   private void executeCommand(Asdu request, ControlObject object, Command.Action action) {
     submitCommand(
         object,
@@ -127,13 +178,17 @@ final class PointControl {
           if (action == Command.Action.OPERATE && !run.isIssued()) { // It has used no selection.
             submitCommand(object, Command.Action.CANCEL, cancel -> {});
           }
-          answerRequest(request, run);
-          if (run.getOutcome() == CommandRun.Outcome.ACCEPTED) {
-            session.queue.addResponse(request.withCause(Asdu.CAUSE_ACTIVATION_TERMINATION));
-            // A copy of an operate would have no selection, and must not become a direct operate.
-            confirmedNumber = action == Command.Action.DIRECT_OPERATE ? run.getCommandNumber() : 0;
-          }
+          answerExecute(request, action, run);
         });
+  }
+
+  private void answerExecute(Asdu request, Command.Action action, CommandRun run) {
+    answerRequest(request, run);
+    if (run.getOutcome() == CommandRun.Outcome.ACCEPTED) {
+      session.queue.addResponse(request.withCause(Asdu.CAUSE_ACTIVATION_TERMINATION));
+      // A copy of an operate would have no selection, and must not become a direct operate.
+      confirmedNumber = action == Command.Action.DIRECT_OPERATE ? run.getCommandNumber() : 0;
+    }
   }
 
   private void cancelSelection(ControlObject select, Consumer<CommandRun> listener) {
@@ -148,6 +203,10 @@ final class PointControl {
 
   private void submitCommand(
       ControlObject object, Command.Action action, Consumer<CommandRun> listener) {
+    relay.startRun(target.station(), createCommand(object, action), listener);
+  }
+
+  private RelayedCommand createCommand(ControlObject object, Command.Action action) {
     Duration lifetime =
         action == Command.Action.SELECT
             ? context.settings.selectionLifetime()
@@ -155,7 +214,7 @@ final class PointControl {
     RelayedCommand relayed = object.toCommand(target.station().substation, action, confirmedNumber);
     Command command =
         relayed.command().withLifetime((int) lifetime.toMillis()).withOperator(session.name);
-    relay.startRun(target.station(), relayed.withCommand(command), listener);
+    return relayed.withCommand(command);
   }
 
   private void answerRequest(Asdu request, CommandRun run) {
@@ -173,8 +232,10 @@ final class PointControl {
 
   private void confirmRequest(Asdu request, boolean isPositive) {
     int cause = request.getConfirmationCause();
-    session.queue.addResponse(
-        isPositive ? request.withCause(cause) : request.createRefusal(cause),
-        frameNumber -> confirmationFrame = frameNumber);
+    sendAnswer(isPositive ? request.withCause(cause) : request.createRefusal(cause));
+  }
+
+  private void sendAnswer(Asdu answer) {
+    session.queue.addResponse(answer, frameNumber -> confirmationFrame = frameNumber);
   }
 }

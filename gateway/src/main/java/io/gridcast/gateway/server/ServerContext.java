@@ -1,6 +1,7 @@
 package io.gridcast.gateway.server;
 
 import io.gridcast.gateway.GatewayLog;
+import io.gridcast.grid.message.RelayedCommand;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -9,6 +10,8 @@ import java.util.function.Consumer;
 
 /** What the parts of a {@link ServerCore} share, and the times that it was last given. */
 final class ServerContext {
+  static final long NO_EVENT = Long.MIN_VALUE;
+
   final ServerSettings settings;
   final FleetPort fleet;
   final GatewayLog log;
@@ -22,6 +25,18 @@ final class ServerContext {
     this.fleet = fleet;
     this.coreExecutor = coreExecutor;
     log = new GatewayLog(output, () -> nowNanos);
+  }
+
+  /**
+   * Returns whether an execute that arrives now may repeat one from before {@code eventNanos}.
+   * {@code timeTagMicros} is 0 if it has none.
+   */
+  boolean mayRepeatFromBefore(long eventNanos, long timeTagMicros) {
+    long maxAgeMillis =
+        timeTagMicros == 0
+            ? RelayedCommand.REPEAT_WINDOW_MICROS / 1000
+            : wallTime.plus(settings.commandLifetime()).toEpochMilli() - timeTagMicros / 1000;
+    return eventNanos != NO_EVENT && (nowNanos - eventNanos) / 1_000_000 < maxAgeMillis;
   }
 
   /** Calls one handler on the core's thread, where an exception is not hidden in a future. */

@@ -103,6 +103,9 @@ public final class ServerCore {
       tickAtNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
       connections.removeIf(MasterConnection::isClosed);
       groups.values().forEach(GroupMirror::advanceTime);
+      if (!groups.values().stream().allMatch(GroupMirror::isCurrent)) {
+        relay.markListsUncertain();
+      }
       relay.advanceTime();
       connections.forEach(MasterConnection::checkTimers);
     }
@@ -130,8 +133,8 @@ public final class ServerCore {
       station.applyList(definitions);
       if (station.isServed()) {
         stations.put(station.encoder.commonAddress(), station);
-      } else {
-        stations.remove(station.encoder.commonAddress(), station);
+      } else if (stations.remove(station.encoder.commonAddress(), station)) {
+        relay.addRemovedStation(station);
       }
     }
 

@@ -18,6 +18,7 @@ import io.gridcast.grid.message.PointLimits;
 import io.gridcast.grid.message.Pulse;
 import io.gridcast.grid.message.Scaling;
 import io.gridcast.grid.message.TagSet;
+import io.gridcast.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ServedCommandsTest extends ServerFixture {
   private static final PointDefinition TAP = createPoint(1, IecType.C_RC_NA_1);
@@ -45,6 +47,25 @@ class ServedCommandsTest extends ServerFixture {
   private static final String POSITIVE = "3 type=47 cause=7";
   private static final String NEGATIVE = POSITIVE + " negative";
   private static final String TERMINATION = "3 type=47 cause=10";
+
+  /** Each makes the server refuse a new execute for {@link #TAP}. */
+  enum Change {
+    OTHER_SELECTION(7, true),
+    ADDRESS_REMOVED(47, true),
+    TYPE_CHANGED(47, true),
+    LIST_REMOVED(46, true),
+    FORMAT(46, false),
+    FORMAT_AND_SERVER_RESTART(46, false),
+    FORMAT_AND_OTHER_LIST(47, false);
+
+    final int refusalCause;
+    final boolean keepsResult;
+
+    Change(int refusalCause, boolean keepsResult) {
+      this.refusalCause = refusalCause;
+      this.keepsResult = keepsResult;
+    }
+  }
 
   @BeforeEach
   void startServer() throws IOException {
@@ -144,6 +165,82 @@ class ServedCommandsTest extends ServerFixture {
     assertThat(sendRequest(addTimeTag(LOWER, 11_000)))
         .containsExactly("3 type=60 cause=7 negative");
     assertThat(listCommands()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCopyWithATimeTagGetsTheFirstAnswerOrNoneAfterAChange(Change change) throws IOException {
+    Asdu first = addTimeTag(RAISE, 0);
+    List<String> answer = executeAndReconnect(first);
+    applyChange(change);
+    List<String> commands = listCommands();
+
+    assertThat(sendRequest(first)).isEqualTo(change.keepsResult ? answer : List.of());
+    advanceTime(11_000);
+    assertThat(sendRequest(first)).isEmpty();
+    assertThat(sendRequest(addTimeTag(RAISE, 0)))
+        .containsExactly("3 type=60 cause=" + change.refusalCause + " negative");
+    assertThat(listCommands()).isEqualTo(commands);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCopyWithoutATimeTagGetsNoAnswerAfterAChange(Change change) throws IOException {
+    executeAndReconnect(RAISE);
+    applyChange(change);
+
+    assertThat(sendRequest(RAISE)).isEmpty();
+    advanceTime(60_000);
+    if (change == Change.OTHER_SELECTION) { // The first selection has expired.
+      applyChange(change);
+    }
+    assertThat(sendRequest(RAISE))
+        .containsExactly("3 type=47 cause=" + change.refusalCause + " negative");
+    assertThat(listCommands())
+        .filteredOn(command -> command.contains("OPERATE"))
+        .hasSizeLessThan(2);
+  }
+
+  @Test
+  void aCopyIsNotRefusedAfterALaterExecuteAndASelection() throws IOException {
+    executeAndReconnect(RAISE);
+    executeAndReconnect(LOWER);
+    applyChange(Change.OTHER_SELECTION);
+
+    assertThat(sendRequest(RAISE)).isEmpty();
+  }
+
+  @Test
+  void aCopyIsNotRefusedBeforeTheServerLearnsOfAFormat() throws IOException {
+    executeAndReconnect(RAISE);
+    server.isStreamHeld = true;
+    applyChange(Change.FORMAT);
+
+    assertThat(sendRequest(RAISE)).isEmpty();
+  }
+
+  @Test
+  void aCopyIsNotExecutedAfterAFormatAndAnImport() throws IOException {
+    executeAndReconnect(RAISE);
+    fleet.replaceHistory(() -> fleet.importList(STATION, DEFINITIONS));
+    takeLines();
+
+    assertThat(sendRequest(RAISE)).isEmpty();
+    assertThat(listCommands()).isEmpty();
+    advanceTime(60_000);
+    sendRequest(RAISE);
+    assertThat(listCommands()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure("format-forgets-last-execute")
+  void aCopyIsNotExecutedAfterAFormatAnImportAndAServerRestart() throws IOException {
+    executeAndReconnect(RAISE);
+    fleet.replaceHistory(() -> fleet.importList(STATION, DEFINITIONS));
+    master = new SimulatedMaster(fleet.startServer(0, SETTINGS));
+
+    sendRequest(RAISE);
+    assertThat(listCommands()).isEmpty();
   }
 
   @Test
@@ -286,6 +383,37 @@ class ServedCommandsTest extends ServerFixture {
 
     assertThat(master.connection.isClosed()).isTrue();
     assertThat(listCommands()).isEmpty();
+  }
+
+  /** Returns the positive answer to {@code request}. */
+  private List<String> executeAndReconnect(Asdu request) throws IOException {
+    sendRequest(request);
+    List<String> answer = reportResult(Status.SUCCEEDED);
+    assertThat(answer).hasSize(2);
+    master.connection.close("test");
+    master = new SimulatedMaster(server);
+    return answer;
+  }
+
+  private void applyChange(Change change) throws IOException {
+    List<PointDefinition> others = DEFINITIONS.subList(1, DEFINITIONS.size());
+    switch (change) {
+      case OTHER_SELECTION -> {
+        sendRequest(SELECT);
+        assertThat(reportResult(Status.SUCCEEDED)).containsExactly(POSITIVE);
+        master = new SimulatedMaster(server);
+      }
+      case ADDRESS_REMOVED -> fleet.importList(STATION, others);
+      case TYPE_CHANGED -> fleet.importList(STATION, List.of(createPoint(1, IecType.C_DC_NA_1)));
+      case LIST_REMOVED -> fleet.importList(STATION, List.of());
+      case FORMAT -> fleet.replaceHistory(() -> {});
+      case FORMAT_AND_SERVER_RESTART -> {
+        fleet.replaceHistory(() -> {});
+        master = new SimulatedMaster(fleet.startServer(0, SETTINGS));
+      }
+      case FORMAT_AND_OTHER_LIST -> fleet.replaceHistory(() -> fleet.importList(STATION, others));
+    }
+    takeLines();
   }
 
   private List<String> sendRequest(Asdu request) throws IOException {

@@ -90,7 +90,15 @@ final class RelayedCommands {
           "needs a selection or a time tag for 60 s after a restore"
               + RelayedCommand.POSSIBLE_COPY_REASON);
     }
-    byte[] result = applier.apply(convertCommand(relayed, message, transaction));
+    if (relayed.isCopyCheck() && last != null && mayRepeatEarlier(relayed, last, message)) {
+      throw createRejection(
+          command, "had another execute within 60 s" + RelayedCommand.POSSIBLE_COPY_REASON);
+    }
+    Command converted = convertCommand(relayed, message, transaction);
+    if (relayed.isCopyCheck()) {
+      throw createRejection(command, "has no execute that this one repeats");
+    }
+    byte[] result = applier.apply(converted);
     LastExecute next =
         new LastExecute(
             command.decodeResult(result),
@@ -113,11 +121,24 @@ final class RelayedCommands {
     if (relayed.timeTagMicros() != 0) { // A later copy must not get the first one's success.
       return computeAgeMillis(relayed, message) < command.lifetimeMillis();
     }
-    long number = last.receipt().commandNumber();
     return command.action() == Command.Action.DIRECT_OPERATE
-        && relayed.confirmedNumber() != number
-        && message.timestampMicros() - last.timestampMicros() < RelayedCommand.REPEAT_WINDOW_MICROS
-        && mayHaveExecuted(command.substation(), number, state);
+        && isUnconfirmedAndRecent(relayed, last, message)
+        && mayHaveExecuted(command.substation(), last.receipt().commandNumber(), state);
+  }
+
+  /** Returns whether it may repeat an execute whose row {@code last} has replaced. */
+  private static boolean mayRepeatEarlier(
+      RelayedCommand relayed, LastExecute last, Message message) {
+    return relayed.timeTagMicros() == 0
+        && (last.tagMicros() != 0
+            || last.valueBits() != Double.doubleToLongBits(relayed.command().value()))
+        && isUnconfirmedAndRecent(relayed, last, message);
+  }
+
+  private static boolean isUnconfirmedAndRecent(
+      RelayedCommand relayed, LastExecute last, Message message) {
+    return relayed.confirmedNumber() != last.receipt().commandNumber()
+        && message.timestampMicros() - last.timestampMicros() < RelayedCommand.REPEAT_WINDOW_MICROS;
   }
 
   private static long computeAgeMillis(RelayedCommand relayed, Message message) {
@@ -137,7 +158,10 @@ final class RelayedCommands {
     Command raw = relayed.command();
     ListedPoint listed = ListedPoints.readActive(state, raw.substation()).requirePoint(raw.point());
     if (listed == null) {
-      throw createRejection(raw, "is in no point list");
+      // A format erases the list together with the last execute.
+      boolean mayBeCopy = raw.action() == Command.Action.DIRECT_OPERATE;
+      throw createRejection(
+          raw, "is in no point list" + (mayBeCopy ? RelayedCommand.POSSIBLE_COPY_REASON : ""));
     }
     PointDefinition definition = listed.definition();
     if (definition.type().getPointType() != relayed.type().getPointType()) {

@@ -19,9 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param confirmedNumber the point's last direct operate whose confirmation the master had received
  *     when it sent this one, or 0. Without a time tag, only that shows that an equal command is
  *     new.
+ * @param isCopyCheck the group only answers it as a repetition or rejects it, and issues nothing
  */
 public record RelayedCommand(
-    Command command, IecType type, Pulse pulse, long timeTagMicros, long confirmedNumber)
+    Command command,
+    IecType type,
+    Pulse pulse,
+    long timeTagMicros,
+    long confirmedNumber,
+    boolean isCopyCheck)
     implements GridUpdate<KeyedCommand.Receipt> {
   /** Outlasts the standard's t1 and t0, after which a master repeats an unacknowledged frame. */
   public static final long REPEAT_WINDOW_MICROS = 60_000_000;
@@ -36,10 +42,17 @@ public record RelayedCommand(
       throw new IllegalArgumentException(
           "type=" + type + " does not match the command, or its point is no address");
     }
+    if (isCopyCheck && command.action() != Command.Action.DIRECT_OPERATE) {
+      throw new IllegalArgumentException("isCopyCheck needs action=DIRECT_OPERATE");
+    }
   }
 
   public RelayedCommand withCommand(Command newCommand) {
-    return new RelayedCommand(newCommand, type, pulse, timeTagMicros, confirmedNumber);
+    return new RelayedCommand(newCommand, type, pulse, timeTagMicros, confirmedNumber, isCopyCheck);
+  }
+
+  public RelayedCommand toCopyCheck() {
+    return new RelayedCommand(command, type, pulse, timeTagMicros, confirmedNumber, true);
   }
 
   @Override
@@ -55,7 +68,7 @@ public record RelayedCommand(
   @Override
   public void writeTo(Encoder encoder) {
     RequestType.RELAYED_COMMAND.writeHeader(encoder).putByte(type.getTypeId()).putEnum(pulse);
-    encoder.putLong(timeTagMicros).putLong(confirmedNumber).put(command);
+    encoder.putLong(timeTagMicros).putLong(confirmedNumber).putBoolean(isCopyCheck).put(command);
   }
 
   static RelayedCommand readBody(Decoder decoder) {
@@ -63,7 +76,8 @@ public record RelayedCommand(
     Pulse pulse = decoder.getEnum(Pulse.values());
     long timeTagMicros = decoder.getCounter();
     long confirmedNumber = decoder.getCounter();
+    boolean isCopyCheck = decoder.getBoolean();
     return new RelayedCommand(
-        Command.readNested(decoder), type, pulse, timeTagMicros, confirmedNumber);
+        Command.readNested(decoder), type, pulse, timeTagMicros, confirmedNumber, isCopyCheck);
   }
 }

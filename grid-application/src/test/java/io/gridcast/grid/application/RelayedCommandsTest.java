@@ -82,6 +82,6 @@ class RelayedCommandsTest extends PointListFixture {
     Command command =
         new Command(
             INDEX, BREAKER_COMMAND.getPoint(), action, Command.Type.DOUBLE, SwitchState.OFF);
-    return new RelayedCommand(command, IecType.C_DC_TA_1, Pulse.SHORT, tagMicros, 0);
+    return new RelayedCommand(command, IecType.C_DC_TA_1, Pulse.SHORT, tagMicros, 0, false);
   }
 }
