@@ -694,6 +694,7 @@ Each entry has a bug's cause, and its fix if it has one. The [known issues](../d
 - [After a truncation or a rollback, `cancel N` can stop another command](bugs/truncation-reuses-command-numbers.md)
 - [Two restores of one copy under slow clocks repeat numbers](bugs/second-restore-repeats-numbers.md)
 - [A format forgets a point's last relayed execute](bugs/format-forgets-last-execute.md)
+- [The IEC 104 server can notice a format late](bugs/format-noticed-late.md)
 - [`UpgradeIT` failed once, since concurrent upgrades read each other's directories](bugs/concurrent-upgrades-share-directories.md)
 - [After a restore, `readHistory` omitted the earlier alarms](bugs/restore-hides-alarms-from-history.md)
 - [A restore brought back an extension that a rollout had removed](bugs/restore-revives-removed-extension.md)

@@ -52,6 +52,9 @@ What remains:
 `Reachable` and `SnapshotEnd` say that the stream continues, not that it has caught up. So the server reads the stream's end, and a group's points are good once it has reached that within 2 s.
 An event older than 4 s, or a pause of the process, starts this again. A read each 2 s would also find a silent stall, but cost the fleet 150 commits a second for each server.
 
+**Wrong guess.** After a format, `Reachable` can precede `HistoryChange`. The old stream had passed the new one's end, so `Iec104ServerIT` once saw the erased values as good for 0.5 s.
+An end before the position at which its read began now counts as another history. [An equal end](bugs/format-noticed-late.md) does not.
+
 An import moves a program's values between addresses without an update. The server first kept the old value there as good. A value now needs the name that the list gives its address.
 
 ## Queues

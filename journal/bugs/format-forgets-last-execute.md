@@ -4,6 +4,7 @@ Found by reading, during a change to [the IEC 104 server](../iec104-server.md#un
 
 **Symptom.** A master's direct operate executes, and its frame stays unacknowledged. The cell is formatted, a list is imported, and a server starts. The master repeats the frame there,
 within 60 s of the first, or within `--expiry` if it has a time tag. The copy is executed again, or refused if the new list lacks the point. An expired copy is refused too.
+A running server does the same until it has noticed the format.
 
 **Cause.** The format has erased the point's last execute. Only a server that ran through it receives `HistoryChange`, and to the group a formatted cell is a new one.
 

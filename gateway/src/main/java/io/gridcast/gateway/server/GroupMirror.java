@@ -151,9 +151,16 @@ final class GroupMirror {
     long probeNumber = ++probeCount;
     probeDeadlineNanos = context.nowNanos + CATCH_UP_NANOS;
     probedSequence = NEVER;
+    long reachedSequence = context.fleet.getReachedSequence(number);
     context.handleOutcome(
         context.fleet.readNextSequence(number),
-        sequence -> probedSequence = probeNumber == probeCount ? sequence : probedSequence,
+        sequence -> {
+          if (sequence < reachedSequence) { // The stream has yet to report its new history.
+            historyChangeNanos = context.nowNanos;
+          } else if (probeNumber == probeCount) {
+            probedSequence = sequence;
+          }
+        },
         failure -> {}); // The next probe follows at the deadline.
   }
 

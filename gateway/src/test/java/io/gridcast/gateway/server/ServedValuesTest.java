@@ -18,6 +18,7 @@ import io.gridcast.grid.message.PointLabel;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
+import io.gridcast.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -255,6 +256,41 @@ class ServedValuesTest extends ServerFixture {
     master.sendRequest(Asdu.createInterrogation(STATION));
     assertThat(takeLines())
         .contains("4 type=100 cause=46 negative", "3 type=3 cause=20 502=2.0 not_topical");
+  }
+
+  @Test
+  void theEndOfAShorterHistoryMakesNoValueGood() throws IOException {
+    checkFormatBeforeHistoryChange(List.of());
+  }
+
+  @Test
+  @ExpectedFailure("format-noticed-late")
+  void theEndOfAnEquallyLongHistoryMakesNoValueGood() throws IOException {
+    checkFormatBeforeHistoryChange(List.of(1));
+  }
+
+  /** The subscription reports the group as reachable before it reports the new history. */
+  private void checkFormatBeforeHistoryChange(List<Integer> newValues) throws IOException {
+    startServer(List.of(BREAKER));
+    publishValue(501, 2);
+    takeLines();
+    server.core.handleEvent(new FleetEvent.Unreachable(0, "test"));
+    takeLines();
+    server.isStreamHeld = true;
+    long oldSequence = server.reachedSequence;
+    fleet.replaceHistory(
+        () -> {
+          fleet.importList(STATION, List.of(BREAKER));
+          newValues.forEach(value -> publishValue(501, value));
+        });
+    server.reachedSequence = oldSequence;
+    server.core.handleEvent(new FleetEvent.Reachable(0));
+    advanceTime(5000);
+    assertThat(master.takeLines()).isEmpty();
+
+    server.isStreamHeld = false;
+    publishValue(501, 1);
+    assertThat(takeLines()).last().isEqualTo(GOOD_OFF);
   }
 
   @Test

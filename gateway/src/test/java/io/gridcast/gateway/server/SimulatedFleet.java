@@ -53,10 +53,10 @@ public final class SimulatedFleet {
     final List<String> log = new ArrayList<>();
     final Queue<FleetEvent> stream = new ArrayDeque<>();
     boolean isStreamHeld;
+    long reachedSequence;
     RuntimeException commandFailure;
     private final ClientId console;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
-    private long reachedSequence;
 
     private Server(int console, ServerSettings settings) {
       this.console = ClientId.ofConsole(console);
