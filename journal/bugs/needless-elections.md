@@ -25,4 +25,7 @@ with 50 to 90% of every CPU stolen, the failover's latency is unchanged.
 test that allowed a few. `CellLogTest.electsWithinOneTermWhileFramesAreDelayed` had 11, 26 and 35 further terms in 100 elections, and allows 2:
 a lost or overtaken request can still split a vote. `commitsWithin150MillisWhenCoordinatorsSiteIsCutOff` passed only with its own seed, and runs four.
 
-**It is rarer, and not gone.** At `ddb9e11e`, start time 19 had one election, which was 1 of 28 that ran. Its cause was not traced, so any change of timing can fail the test.
+**A further cause.** At `74d34401`, 4 of 96 start times had an election, one of them in the test. Each came 5 to 8 s into the overload. The coordinator reported a quorum delay of 80 to 350 ms, while its followers were idle.
+So they measured short round trips, and halved their extended timeouts at each ping. They now keep an extension while their coordinator reports a delay of over half the timeout. That never begins an extension, so one slow host alone is replaced as soon as before.
+
+**It is rarer, and not gone:** 2 of 192 start times still have an election, which was not traced. A change of timing can therefore fail the test.

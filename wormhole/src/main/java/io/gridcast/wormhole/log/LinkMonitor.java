@@ -38,6 +38,7 @@ final class LinkMonitor {
   /** What this host's own lateness adds to its wait for a quorum's answers. */
   private long answerMarginNanos;
 
+  private long coordinatorSlowUntilNanos = Long.MIN_VALUE;
   private final long timeoutNanos;
   private final Peers peers;
 
@@ -53,6 +54,9 @@ final class LinkMonitor {
     if (isCoordinator) {
       coordinatorDelayNanos =
           Math.max((double) ping.quorumDelayNanos(), coordinatorDelayNanos * 63 / 64);
+      // The followers of an overloaded coordinator are idle, and measure no slow cell themselves.
+      boolean isSlow = 2 * ping.quorumDelayNanos() > timeoutNanos;
+      coordinatorSlowUntilNanos = nowNanos + (isSlow ? MAX_SILENT_INTERVALS * intervalNanos : 0);
     }
     Peers.Peer peer = peers.get(sender);
     long lossNanos = Math.min(peer.lossCount * timeoutNanos / LOSS_COST_DIVISOR, timeoutNanos / 2);
@@ -153,8 +157,8 @@ final class LinkMonitor {
         Math.min(roundTrips[Thresholds.QUORUM - 2], peerDelayNanos / Math.max(1, linkCount));
     // An extension lasts while the cell is slow, but must not delay a failover after that.
     boolean isQueueing = queuedCount >= Thresholds.QUORUM - 1 && 10 * roundTripNanos > timeoutNanos;
-    boolean isSlow = isQueueing || 3 * roundTripNanos > timeoutNanos;
-    long keptNanos = electionTimeoutNanos * (isSlow ? 31 : 16) / 32;
+    boolean isSlow = 3 * roundTripNanos > timeoutNanos || nowNanos < coordinatorSlowUntilNanos;
+    long keptNanos = electionTimeoutNanos * (isSlow || isQueueing ? 31 : 16) / 32;
     answerMarginNanos /= 2;
     electionTimeoutNanos = Math.max(timeoutNanos, Math.max(3 * roundTripNanos, keptNanos));
     quorumDelayNanos = medianNanos + syncNanos;
