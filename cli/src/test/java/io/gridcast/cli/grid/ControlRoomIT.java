@@ -69,7 +69,7 @@ class ControlRoomIT {
 
   private void checkHttpExample() throws Exception {
     Matcher example =
-        Pattern.compile("api substations/1/commands .* -d '(.*)'")
+        Pattern.compile("api '?substations/1/commands.* -d '(.*)'")
             .matcher(Files.readString(Path.of("../docs/reference/http.md")));
     assertThat(example.find()).isTrue();
     try (ServeProcess serve = new ServeProcess(directory, "--console=0")) {
