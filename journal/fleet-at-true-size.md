@@ -85,6 +85,21 @@ It ran on one cell for 150 s, with the burst and the avalanche. Three of the hos
 **The check that attackers keep acting** had failed in each true-size run, always in the shard whose equivocators also flood. The inferred cause is the host's throttle on a flooder. Such a replica now has 30 s more.
 An independent tester (a model) read the first version of that rule, found it too wide, and accepted the second.
 
+## One cell for 35 minutes
+
+**The question:** do latency, memory and disk use stay level through every slot's rebuild? `b8a40452` ran `muravia-grid-cell.toml` with separate wormholes for 2,100 s, once. The burst and the storms are in the first 300 s.
+Of 17,610,712 messages, 19,560 were late, and 2,520 of those were commands. No answer was wrong, no correct replica restarted, and no rebuild was overdue. One `false_ack` attacker paused for 5.1 s, which fails the check that attackers keep acting.
+
+| from second | 0 | 300 | 600 | 900 | 1,200 | 1,500 | 1,800 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the median second's p50; p99, ms | 72; 114 | 74; 115 | 72; 112 | 75; 115 | 75; 117 | 76; 118 | 70; 106 |
+| late | 8,828 | 693 | 1,638 | 4,315 | 2,087 | 1,652 | 347 |
+| resident memory of the 7 hosts, GiB | 83 | 94 | 98 | 97 | 98 | 100 | 103 |
+| growth of one host's disk image, GiB | 1.2 | 1.7 | 0.7 | 0.9 | 0.7 | 0.8 | 0.9 |
+
+**Latency is level, and memory and disk use are not.** The likely cause of the disk's growth is overwritten records, which a seeded group has not yet merged. Neither growth was traced, and the run is too short to show where they end.
+A host also holds 52,000 open files. Two other runs of one cell ended before their load, since the cell took about 3 minutes to seed and start.
+
 ## What stands in the way
 
 1. **Cores in the burst.** Twenty-one hosts are 13 to 40% idle on average, and the burst needs more than that. With twice the hosts, the ordering threads wait for a quarter of their running time in place of 85%.
